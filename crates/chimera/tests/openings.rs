@@ -650,3 +650,73 @@ fn a_check_offers_nothing_beyond_a_cap_while_a_partner_is_dark_or_the_gateway_st
     }
     assert_eq!(reason(), "busy");
 }
+
+#[test]
+fn check_counts_what_another_member_bars_and_units_that_are_no_longer_shared() {
+    let net = up_with(APART, "2");
+    let reason = |partition: &str, pool: &str| {
+        let option = json!({"ledger": "hotel", "pools": [pool], "count": 1});
+        let check = json!({"op": "check", "partition": partition, "options": [option]});
+        let verdict = || ask(&net, 0, check.clone())["options"][0].take();
+        eventually("a verdict", || Some(verdict()).filter(|one| one.is_object() && one["reason"] != "busy"))["reason"]
+            .take()
+    };
+    assert_eq!(reason("air+hotel", "seats"), Value::Null);
+    operate(&net, "air", json!({"op": "leave_partner", "key": "l", "ledger": "air", "partner": "hotel"}));
+    assert_eq!(reason("air+hotel", "seats"), "not_allowed");
+    assert!(!has_opened(&net, "air+hotel"));
+
+    book(&net, "first", "hotel+rail");
+    operate(
+        &net,
+        "rail",
+        json!({"op": "limit_account", "key": "l", "ledger": "rail", "account": "marketplace", "max_units": 1}),
+    );
+    assert_eq!(reason("hotel+rail", "seats"), "account_limit");
+
+    let rival = net.manifest().other_gateways[0].clone();
+    let as_rival =
+        |request| assert_eq!(send(&net, &rival, rival.token.as_ref().unwrap(), request)["status"], "committed");
+    as_rival(bundle("pulled", "bus+hotel"));
+    operate(&net, "hotel", json!({"op": "set_rules", "key": "u", "ledger": "hotel", "pools": ["seats"], "rules": {}}));
+    as_rival(json!({"op": "cancel", "key": "c", "partition": "bus+hotel", "booking": "pulled"}));
+    assert_eq!(reason("bus+hotel", "seats"), Value::Null);
+}
+
+fn stock_suites(net: &Net, units: &str, partition: &str) {
+    operate(
+        net,
+        "hotel",
+        json!({"op": "stock", "key": units, "ledger": "hotel", "partition": partition, "pool": "suite", "units": units}),
+    );
+}
+
+#[test]
+fn a_marketplaces_pool_command_shows_stock_that_it_has_not_used_and_a_barred_move_is_refused() {
+    let net = up_with(APART, "2");
+    stock_suites(&net, "0-9", "hotel+rail");
+    let shown = net.run("pool --ledger hotel suite --token", &[&net.manifest().token]).ok().out;
+    assert!(shown.lines().any(|line| line.starts_with("hotel+rail") && line.contains("10 (0-9)")), "{shown}");
+    operate(&net, "hotel", json!({"op": "leave_partner", "key": "l", "ledger": "hotel", "partner": "rail"}));
+    net.run("move --all --ledger hotel --from hotel --to hotel+rail", &[]).exits(3);
+}
+
+#[test]
+fn rebalance_serves_a_partition_that_opens_later_and_does_not_empty_an_unused_one() {
+    let net = up_with(APART, "1");
+    stock_suites(&net, "10-99", "hotel+rail");
+    let mut command = net.command("rebalance --ledger hotel --prefix suite", &[]);
+    let _running = Guard(command.stderr(std::fs::File::create(net.path("said")).unwrap()).spawn().unwrap());
+    eventually("its start", || std::fs::read_to_string(net.path("said")).unwrap().contains("Following").then_some(()));
+    stock_suites(&net, "0", "air+hotel");
+    let mut keys = 0..;
+    for partner in ["air", "air", "rail"] {
+        let legs = [(partner, "seats"), ("hotel", "suite")]
+            .map(|(ledger, pool)| json!({"ledger": ledger, "pools": [pool], "count": 1}));
+        eventually("a suite", || {
+            let outcome = ask(&net, 0, json!({"op": "book", "key": keys.next().unwrap().to_string(), "legs": legs}));
+            assert!(partner == "air" || outcome["status"] == "committed", "{outcome}");
+            (outcome["status"] == "committed").then_some(())
+        });
+    }
+}

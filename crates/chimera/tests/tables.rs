@@ -183,6 +183,7 @@ fn a_pools_rows_give_its_rules_together() {
         ("hotel;a;0-4;hotel;;32", "row 2: min_pools takes 1 to 31"),
         ("hotel;a;0-4;hotel;;;1,815E+12", "row 2: sell_until_ms is \"1,815E+12\""),
         ("hotel;a;0-4;hotel;;;2027-07-14 08:00", "a time with its offset"),
+        ("hotel;a;0-4;hotel;;;2027-07-14 14:00-18:00", "a time with its offset"),
     ] {
         assert!(rules(rows).unwrap_err().contains(problem), "{rows}");
     }

@@ -254,11 +254,14 @@ pub struct LedgerStatus {
     #[serde(default)]
     #[schema(value_type = u16)]
     pub last_partition: PartitionId,
-    /// The partitions that have opened by themselves, as far as this node's account or operator is known there.
+    /// The partitions that have opened by themselves, if this node's account or operator is known there or the ledger has stocked them.
     #[serde(default)]
     pub opened: Vec<String>,
     /// How many more have opened. It is null unless this node keeps up with the base chain.
     pub hidden: Option<u32>,
+    /// How many transfers its partitions here have sent to each other.
+    #[serde(default)]
+    pub transfers: u64,
     /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
     #[serde(default)]
     pub rules: u32,

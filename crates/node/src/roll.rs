@@ -69,6 +69,8 @@ pub enum RollCall {
     /// Asks a validator whose base chains it runs. No other node can know them all.
     WhichLedgers,
     Ledgers(Vec<LedgerTag>),
+    /// Asks a base chain whether it allows all members of a partition, which the caller's account has declared. A `Ruling` answers.
+    Consent(u64, PartitionId),
 }
 
 /// Asks any base chain's validator in which partitions it has seen a ledger open its side, for that ledger's recovery.

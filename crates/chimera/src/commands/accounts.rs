@@ -12,7 +12,7 @@ use chimera_types::{Identity, Rules};
 
 use super::ending::Undone;
 use super::output::{print_json, print_table, show, succeeded};
-use super::partitions::Partitions;
+use super::partitions::{Partitions, Reader};
 use super::target::{Operator, Target};
 use crate::setup::keygen::PublicCard;
 
@@ -95,7 +95,8 @@ pub async fn account(command: AccountCommand) -> Result<ExitCode> {
 async fn show_account(ShowArgs { account, ledger, partition, target }: ShowArgs) -> Result<()> {
     let connection = target.connect().await?;
     let ledger = connection.ledger(&ledger)?.1;
-    let (mut partitions, mut rows) = (Partitions::of(&connection, &ledger, partition.as_deref()).await?, Vec::new());
+    let (reader, mut rows) = (if account.is_some() { Reader::Operator } else { Reader::Account }, Vec::new());
+    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref(), (reader, "any")).await?;
     let read = async |name: &str| {
         let read = ReadAccount { partition: name.into(), ledger: ledger.clone(), account: account.clone() };
         let outcome = connection.send(Operation::ReadAccount(read)).await?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use chimera_ops::{Availability, Check, CheckOption, Leg, Operation, Reason};
 
 use super::bookings::{merge, parse_leg};
-use super::output::{EXIT_REFUSED, print_json, print_table, succeeded, words};
+use super::output::{EXIT_PENDING, EXIT_REFUSED, print_json, print_table, succeeded, words};
 use super::target::{Accept, Target};
 use super::whereabouts::cannot_read;
 
@@ -62,5 +62,11 @@ pub async fn run(Args { options: texts, partition, hold_ms, same_units, accept, 
             eprintln!("More may be free, since {}.", cannot_read(&answer.passed_over));
         }
     }
-    Ok(if verdicts.iter().any(|one| one.available) { ExitCode::SUCCESS } else { EXIT_REFUSED.into() })
+    Ok(if verdicts.iter().any(|one| one.available) {
+        ExitCode::SUCCESS
+    } else if verdicts.iter().any(|one| one.reason == Some(Reason::Busy)) {
+        EXIT_PENDING.into()
+    } else {
+        EXIT_REFUSED.into()
+    })
 }

@@ -60,7 +60,10 @@ pub async fn unlisted<'a>(
     mut names: BTreeSet<&'a str>,
     retired: bool,
 ) -> Result<BTreeSet<&'a str>> {
-    let mut pages = Pages::new(connection, ledger, Search { retired, ..Search::default() });
+    // A token may be limited to a prefix of theirs.
+    let pairs = names.first().into_iter().zip(names.last()).flat_map(|(first, last)| first.chars().zip(last.chars()));
+    let prefix = Some(pairs.map_while(|(one, other)| (one == other).then_some(one)).collect());
+    let mut pages = Pages::new(connection, ledger, Search { prefix, retired, ..Search::default() });
     for name in names.clone() {
         let just_before = name.char_indices().last().map(|(at, _)| &name[..at]).filter(|text| !text.is_empty());
         while pages.search.cursor.as_deref() < Some(name) {

@@ -23,6 +23,7 @@ use super::ending::Undone;
 use super::output::{counted, failure, print_json, printable, show};
 use super::target::{Connection, Operator, announce_key};
 use super::{catalog, manifest};
+use crate::tables::parse_time_ms;
 use crate::tables::{Columns, Source, parse_inventory};
 
 #[derive(clap::Args)]
@@ -284,10 +285,6 @@ pub struct RulesArgs {
     none: bool,
     #[command(flatten)]
     selection: Selection,
-}
-
-pub(super) fn parse_time_ms(text: &str) -> Result<u64> {
-    text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
 }
 
 fn parse_rule(name: &str) -> Result<PoolRule> {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Error, Result};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Assurance, Feed, FeedCursor, Lot, Operation, ReadPool, Request, Units};
+use chimera_ops::{Assurance, Feed, FeedCursor, ListBookings, Lot, Operation, ReadPool, Request, Units};
 use chimera_types::LedgerId;
 
-use super::catalog;
 use super::ending::Unauthorized;
 use super::target::Connection;
+use super::{catalog, partitions};
 
 pub type UnitsByPool = BTreeMap<String, Units>;
 
@@ -31,7 +31,7 @@ impl Withdrawals {
         // A base chain that has just been recovered may have yet to hear of some pools.
         Ok(match Departures::new(connection, id, None).read(pools, Kind::Withdrawal).await {
             Ok(units) => Withdrawals { units, unread: None },
-            Err(error) if error.is::<Unauthorized>() => return Err(error),
+            Err(error) if error.is::<Unauthorized>() && !operates(connection, id, pools).await => return Err(error),
             Err(error) => {
                 let units = existing.iter().map(|&pool| (pool.into(), Units::every())).collect();
                 Withdrawals { units, unread: Some(error) }
@@ -43,6 +43,14 @@ impl Withdrawals {
     pub fn among(&self, pool: &str, units: &Units) -> Option<Units> {
         self.units.get(pool).map(|all| all.intersection(units)).filter(|units| !units.is_empty())
     }
+}
+
+/// Whether the token is the operator's for these pools. One with a prefix is, though it may read no feed.
+async fn operates(connection: &Connection, id: LedgerId, pools: &BTreeSet<&str>) -> bool {
+    let ledger = &connection.network.ledger(id).name;
+    let (pools, partition) = (Vec::from_iter(pools.first().map(|&pool| pool.into())), Some(ledger.clone()));
+    let list = ListBookings { ledger: ledger.clone(), pools, partition, limit: Some(1), ..ListBookings::default() };
+    connection.read_as(ledger, Operation::ListBookings(list).into()).await.is_ok()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +79,7 @@ impl<'a> Departures<'a> {
         let (Departures { connection, ledger, feeds, start }, mut left) = (self, UnitsByPool::new());
         let Some(&any) = pools.first() else { return Ok(left) };
         let cursor = start.take();
-        for name in connection.partitions_of(connection.ledger(ledger)?.0).await? {
+        for name in partitions::all_of(connection, ledger, any).await? {
             let (partition, ledger, cursor) = (name.clone(), Some(ledger.to_string()), cursor.clone());
             feeds.entry(name).or_insert(Feed { partition, ledger, follow: false, cursor, limit: Some(PAGE_MAX) });
         }

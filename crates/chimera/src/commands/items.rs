@@ -10,7 +10,7 @@ use chimera_ops::*;
 use serde::{Deserialize, Serialize};
 
 use super::bulk::POOLS_PER_CHUNK_MAX;
-use super::release::{Total, release, send_all};
+use super::release::{Total, ensure_none_barred, release, send_all};
 use super::target::{Connection, Key, Operator, Target};
 use crate::files::{self, PUBLIC};
 
@@ -155,19 +155,21 @@ async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, jso
         record.moved.extend(outcome.moved);
     })
     .await;
-    if result.is_ok() {
+    if let Ok(first) = result {
         result = send_moves(connection, (1..pages).map(page).collect(), |outcome| {
             unsettled |= outcome.unsettled;
             record.moved.extend(outcome.moved);
         })
-        .await;
+        .await
+        .map(|later| [first, later].concat());
     }
-    result.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
+    let refusals = result.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
     record.unfinished_key = None;
     path.map(|path| files::replace(path, &files::json_text(&record)?, PUBLIC)).transpose()?;
     let mut total = Total { unsettled, ..Total::default() };
     record.moved.iter().for_each(|lot| total.add_lot(&lot.pool, lot.units.len()));
-    total.report(&Operation::Move(route), json)
+    let code = total.report(&Operation::Move(route), json)?;
+    ensure_none_barred(&refusals).map(|()| code)
 }
 
 async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) -> Result<ExitCode> {
@@ -190,13 +192,22 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
     }
     let mut total = Total::default();
     let sent = send_moves(connection, moves, |outcome| total.add(&outcome));
-    sent.await.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
-    total.report(&Operation::Move(route), json)
+    let refusals =
+        sent.await.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
+    let code = total.report(&Operation::Move(route), json)?;
+    ensure_none_barred(&refusals).map(|()| code)
 }
 
-/// A refusal only says that nothing was free, and is no failure.
-pub async fn send_moves(connection: &Connection, moves: Vec<Move>, done: impl FnMut(Outcome)) -> Result<()> {
-    send_all(connection, moves.into_iter().map(Operation::Move).collect(), done).await
+/// Returns the refusals.
+pub async fn send_moves(
+    connection: &Connection,
+    moves: Vec<Move>,
+    mut done: impl FnMut(Outcome),
+) -> Result<Vec<Outcome>> {
+    let mut refusals = Vec::new();
+    let sort =
+        |outcome: Outcome| if outcome.status == Status::Refused { refusals.push(outcome) } else { done(outcome) };
+    send_all(connection, moves.into_iter().map(Operation::Move).collect(), sort).await.map(|()| refusals)
 }
 
 #[derive(clap::Args)]

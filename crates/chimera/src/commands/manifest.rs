@@ -12,7 +12,7 @@ use chimera_ops::{ListBookings, Listed, Operation, PoolCounts, Request, Search, 
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::catalog::{self, following};
 use super::output::{counted, hold_line, note_line, print_json, printable, succeeded, words};
-use super::partitions::Partitions;
+use super::partitions::{Partitions, Reader};
 use super::target::{Accept, Connection, QUORUM_WAIT_MS, Target};
 
 #[derive(clap::Args)]
@@ -77,7 +77,8 @@ pub async fn visit(
             limit: Some(PAGE_MAX),
         }
     };
-    let mut partitions = Partitions::of(connection, ledger, partition.as_deref()).await?;
+    let mut partitions =
+        Partitions::of(connection, ledger, partition.as_deref(), (Reader::Operator, &pools[0])).await?;
     // Where nothing is booked no list is sent, so nothing else would check the units.
     Operation::ListBookings(list_of(None, &pools[..1])).validate()?;
     let counts = partitions.read(async |partition| count(connection, ledger, partition, pools).await).await;

@@ -7,9 +7,9 @@ use chimera_ops::{Leg, Quote};
 use chimera_types::Hash;
 
 use super::bookings::{merge, parse_leg};
-use super::control::parse_time_ms;
 use super::output::print_json;
 use super::target::Target;
+use crate::tables::parse_time_ms;
 use crate::tables::partition_named;
 
 #[derive(clap::Args)]

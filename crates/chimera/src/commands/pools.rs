@@ -8,7 +8,7 @@ use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units
 
 use super::catalog;
 use super::output::{print_json, print_table, show, succeeded};
-use super::partitions::Partitions;
+use super::partitions::{Partitions, Reader};
 use super::target::{Accept, Target};
 
 #[derive(clap::Args)]
@@ -28,7 +28,7 @@ pub struct PoolArgs {
 pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs) -> Result<ExitCode> {
     let connection = target.connect().await?.accepting(accept);
     let ledger = connection.ledger(&ledger)?.1;
-    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref()).await?;
+    let mut partitions = Partitions::of(&connection, &ledger, partition.as_deref(), (Reader::Account, &pool)).await?;
     let read = async |partition: &str| {
         let read = ReadPool { partition: partition.into(), ledger: ledger.clone(), pool: pool.clone(), counts: false };
         let outcome = succeeded(connection.send(Operation::ReadPool(read)).await?)?;

@@ -193,12 +193,17 @@ pub async fn release(
     }
     let code = total.report(&whole, json)?;
     check(&untouched - &total.pools).await?;
+    ensure_none_barred(&refusals).map(|()| code)
+}
+
+/// A refusal which only says that nothing was free is no failure.
+pub fn ensure_none_barred(refusals: &[Outcome]) -> Result<()> {
     let found_none = |refusal: &&Outcome| {
         matches!(refusal.reason, Some(Reason::SoldOut | Reason::UnitUnavailable | Reason::UnknownPool))
     };
     match refusals.iter().find(|refusal| !found_none(refusal)) {
         Some(refusal) => Err(failure(refusal).context("some free units are left")),
-        None => Ok(code),
+        None => Ok(()),
     }
 }
 

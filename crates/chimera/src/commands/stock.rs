@@ -8,27 +8,26 @@
 //! Rules go before the stock, so that no unit is on sale without them. A row that fails must not change them, so the rows
 //! of a pool that exists are judged before its rules are sent.
 
+mod finding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use chimera_ops::{Feed, Operation, Outcome, ReadPool, Reason, SetRules, Status, Stock, Units};
+use chimera_ops::{Operation, Outcome, Reason, SetRules, Status, Stock, Units};
 use chimera_types::{Hash, LedgerId, Network, encode};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
-use super::departures::{Departures, Kind, Withdrawals};
+use super::departures::Withdrawals;
 use super::ending::{Undone, is_pending};
 use super::output::{counted, failure, print_json, succeeded};
-use super::pools::units_in;
 use super::target::{Connection, Target, random_key};
 use crate::progress::{self, Progress};
 use crate::tables::{Columns, StockRow, parse_inventory};
 
 const FAILURES_SHOWN_MAX: usize = 100;
-const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -112,7 +111,8 @@ impl Summary {
 
 /// `rows` are sorted as [`parse_inventory`] leaves them.
 pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn) -> Summary {
-    let mut import = Import { connection, summary: Summary::of(rows), bar: progress::bar("Stocking rows", rows.len()) };
+    let bar = progress::bar("Stocking rows", rows.len());
+    let mut import = Import { connection, summary: Summary::of(rows), bar, shared: BTreeSet::new() };
     for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
         let already_loaded = import.summary.already_loaded;
         if let Err(error) = import.load_ledger(rows[0].ledger, rows, withdrawn).await {
@@ -146,6 +146,8 @@ struct Import<'a> {
     connection: &'a Connection,
     summary: Summary,
     bar: Progress,
+    /// The pools that reads have shown to be shared.
+    shared: BTreeSet<String>,
 }
 
 impl Import<'_> {
@@ -153,15 +155,20 @@ impl Import<'_> {
     async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) -> Result<()> {
         let (connection, pools) = (self.connection, BTreeSet::from_iter(rows.iter().map(|row| &*row.pool)));
         let name = &connection.network.ledger(ledger).name;
-        let existing = &pools - &catalog::unlisted(connection, name, pools.clone(), false).await?;
+        let not_on_sale = catalog::unlisted(connection, name, pools.clone(), false).await?;
+        let retired = &not_on_sale - &catalog::unlisted(connection, name, not_on_sale.clone(), true).await?;
+        let existing = &pools - &not_on_sale;
         let past = match withdrawn {
             Withdrawn::Restock => Withdrawals::default(),
             _ => Withdrawals::read(connection, ledger, &pools, &existing).await?,
         };
 
+        let (retired, rows): (Rows, Rows) = rows.iter().partition(|row| retired.contains(&*row.pool));
+        self.settle_retired(&retired, withdrawn);
+
         let mut ruled = BTreeSet::from_iter(rows.iter().filter(|row| row.rules().is_some()).map(|row| &*row.pool));
         let (early, mut others): (Rows, Rows) =
-            rows.iter().partition(|row| ruled.contains(&*row.pool) && existing.contains(&*row.pool));
+            rows.iter().copied().partition(|row| ruled.contains(&*row.pool) && existing.contains(&*row.pool));
         let was_withdrawn = |row: &StockRow| past.among(&row.pool, &row.units).is_some();
         let mut lacking = self.find_absent(ledger, early.iter().copied().map(whole).collect()).await;
         let new = lacking.extract_if(.., |(row, missing)| *missing == row.units && !was_withdrawn(row));
@@ -179,7 +186,7 @@ impl Import<'_> {
         others.retain(|row| goes_on(row));
         to_restock.retain(|(row, _)| goes_on(row));
         ruled.retain(|pool| !failed.contains_key(pool));
-        let with_rules = || rows.iter().filter(|row| ruled.contains(&*row.pool));
+        let with_rules = || rows.iter().copied().filter(|row| ruled.contains(&*row.pool));
         self.set_rules(ledger, with_rules()).await.context("only some of the file's rules may have been set")?;
 
         let (set_aside, others): (Rows, Rows) = others.into_iter().partition(|row| was_withdrawn(row));
@@ -204,7 +211,7 @@ impl Import<'_> {
         for may_wait in [restocks, false] {
             partial.extend(absent.extract_if(.., |(row, missing)| *missing != row.units));
             // These rows' own keys may have been used before their units were withdrawn.
-            let salt = if restocks { jiff::Timestamp::now().as_nanosecond().to_string() } else { String::new() };
+            let salt = if restocks { new_salt() } else { String::new() };
             let mut singly = self.stock(ledger, absent.drain(..).map(|(row, _)| vec![row]).collect(), &salt).await;
             repeated.append(&mut singly.repeated);
             retired.append(&mut singly.retired);
@@ -216,15 +223,23 @@ impl Import<'_> {
             }
         }
 
+        self.settle_retired(&retired, withdrawn);
         if withdrawn == Withdrawn::Ignore {
-            self.succeed(repeated.len() + retired.len(), false);
+            self.succeed(repeated.len(), false);
             return partial;
         }
-        self.fail(&retired, &anyhow!("the pool is retired"));
-        for (row, gone) in self.find_lost(ledger, repeated.into_iter().map(whole).collect()).await {
+        let lost = self.find_lost(ledger, repeated.into_iter().map(whole).collect()).await;
+        for (row, gone) in self.rule_out_pulls(ledger, lost).await {
             self.fail(&[row], &has_left(gone));
         }
         partial
+    }
+
+    fn settle_retired(&mut self, rows: &[&StockRow], withdrawn: Withdrawn) {
+        match withdrawn {
+            Withdrawn::Ignore => self.succeed(rows.len(), false),
+            _ => self.fail(rows, &anyhow!("the pool is retired")),
+        }
     }
 
     /// Settles rows that can't be stocked as they are, and writes nothing. Returns those whose missing units are to be
@@ -248,6 +263,9 @@ impl Import<'_> {
         if withdrawn == Withdrawn::Restock {
             // No feed need show that they left, since a recovery may have lost their stocking and restored the others.
             to_restock.extend(rows.extract_if(.., |(row, missing)| *missing != row.units));
+        } else {
+            let unexplained = rows.extract_if(.., |(row, missing)| past.among(&row.pool, missing).is_none()).collect();
+            rows.extend(self.rule_out_pulls(ledger, unexplained).await);
         }
         for (row, missing) in rows {
             let why = past.among(&row.pool, &missing).map_or_else(
@@ -295,65 +313,10 @@ impl Import<'_> {
         refusal.map_or(Ok(()), Err)
     }
 
-    /// Like [`Import::find_absent`], but not misled by units that are on their way between partitions, and so in none.
-    /// Once all earlier transfers have arrived, a unit that no partition shows is gone, or else has been moved since.
-    async fn find_lost<'r>(&mut self, ledger: LedgerId, rows: Lacking<'r>) -> Lacking<'r> {
-        let (mut rows, connection) = (self.find_absent(ledger, rows).await, self.connection);
-        let (name, deadline) = (&connection.network.ledger(ledger).name, Instant::now() + connection.patience());
-        let (mut departures, mut has_looked_in_calm) = (Departures::new(connection, ledger, Some(Feed::NOW)), false);
-        while !rows.is_empty() {
-            let moved = match departures.read(&rows.iter().map(|(row, _)| &*row.pool).collect(), Kind::Move).await {
-                Ok(moved) => moved,
-                Err(error) => {
-                    rows.drain(..).for_each(|(row, _)| self.fail(&[row], &error));
-                    break;
-                }
-            };
-            for (row, units) in &mut rows {
-                moved.get(&row.pool).into_iter().for_each(|moved| *units = units.without(moved));
-            }
-            self.succeed(rows.extract_if(.., |(_, units)| units.is_empty()).count(), false);
-            if has_looked_in_calm {
-                break;
-            }
-            let status = connection.operator(name).get::<chimera_gateway::status::Status>("/v1/status").await;
-            has_looked_in_calm = status.is_ok_and(|status| {
-                status.sees_all_of(&connection.network, ledger)
-                    && status.moves.iter().all(|moves| moves.ledger != *name)
-            });
-            rows = self.find_absent(ledger, rows).await;
-            if !has_looked_in_calm && Instant::now() > deadline {
-                for (row, units) in rows.drain(..) {
-                    let why = format!("units {units} are in no partition, but some of the ledger's are on their way");
-                    self.fail(&[row], &Undone::Pending(why).into());
-                }
-            }
-            tokio::time::sleep(ARRIVAL_POLL_INTERVAL).await;
-        }
-        rows
-    }
-
-    /// Counts the rows whose units the ledger has, and returns the others with what they lack.
-    async fn find_absent<'r>(&mut self, ledger: LedgerId, rows: Lacking<'r>) -> Lacking<'r> {
-        let network = self.connection.network.clone();
-        let own_partition = |row: &StockRow| vec![network.partition_name(row.partition).into_owned()];
-        let not_in_place = self.drop_present(ledger, rows, own_partition).await;
-        if not_in_place.is_empty() {
-            return not_in_place;
-        }
-        match self.connection.partitions_of(ledger).await {
-            Ok(everywhere) => self.drop_present(ledger, not_in_place, |_| everywhere.clone()).await,
-            Err(error) => {
-                self.fail(&Vec::from_iter(not_in_place.into_iter().map(|(row, _)| row)), &error);
-                Vec::new()
-            }
-        }
-    }
-
     async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> Sorted<'r> {
         let Connection { network, .. } = self.connection;
         let (client, mut sorted) = (self.connection.operator(&network.ledger(ledger).name), Sorted::default());
-        let operations = chunks.iter().map(|chunk| operation(network, chunk, salt));
+        let (operations, mut refused_before) = (chunks.iter().map(|chunk| operation(network, chunk, salt)), Vec::new());
         let sent = bulk::send(client, operations, |index, answer| {
             let chunk = &chunks[index];
             match bulk::written(answer) {
@@ -365,52 +328,20 @@ impl Import<'_> {
                 Ok(Outcome { reason: Some(Reason::AlreadyStocked | Reason::Retired), .. }) => {
                     sorted.mixed.extend(chunk)
                 }
+                Ok(outcome) if is_repeat(&outcome) && salt.is_empty() => refused_before.push(chunk.clone()),
                 Ok(outcome) => self.fail(chunk, &failure(&outcome)),
                 Err(error) => self.fail(chunk, &error),
             }
         });
         sent.await;
-        sorted
-    }
-
-    /// Counts the rows whose units are all in the given partitions, and returns the others with what they lack.
-    async fn drop_present<'r>(
-        &mut self,
-        ledger: LedgerId,
-        rows: Lacking<'r>,
-        partitions: impl Fn(&StockRow) -> Vec<String>,
-    ) -> Lacking<'r> {
-        let (rows, mut lacking): (Rows, Vec<Result<Units>>) =
-            rows.into_iter().map(|(row, units)| (row, Ok(units))).unzip();
-        let ledger = &self.connection.network.ledger(ledger).name;
-        let places = rows.iter().enumerate().flat_map(|(at, row)| partitions(row).into_iter().map(move |p| (at, p)));
-        let places: Vec<(usize, String)> = places.collect();
-        let reads = places.iter().map(|(at, partition)| {
-            let (partition, ledger, pool) = (partition.clone(), ledger.clone(), rows[*at].pool.clone());
-            Operation::ReadPool(ReadPool { partition, ledger, pool, counts: false })
-        });
-        let read = bulk::send(self.connection.operator(ledger), reads, |index, answer| {
-            self.bar.inc(0);
-            let lacks = &mut lacking[places[index].0];
-            match (answer.map_err(anyhow::Error::from).and_then(succeeded), lacks.as_mut()) {
-                (Ok(Outcome { free, booked, pending, closed, .. }), Ok(units)) => {
-                    [free, booked, pending, closed].iter().for_each(|listed| *units = units.without(&units_in(listed)));
-                }
-                (Err(error), _) => *lacks = Err(error),
-                (Ok(_), Err(_)) => {}
-            }
-        });
-        read.await;
-
-        let mut absent = Vec::new();
-        for (row, lacks) in rows.into_iter().zip(lacking) {
-            match lacks {
-                Ok(units) if units.is_empty() => self.succeed(1, false),
-                Ok(units) => absent.push((row, units)),
-                Err(error) => self.fail(&[row], &error),
-            }
+        if !refused_before.is_empty() {
+            // A refusal is final for its key, but its cause may have passed.
+            let Sorted { mixed, repeated, retired } = Box::pin(self.stock(ledger, refused_before, &new_salt())).await;
+            sorted.mixed.extend(mixed);
+            sorted.repeated.extend(repeated);
+            sorted.retired.extend(retired);
         }
-        absent
+        sorted
     }
 
     fn succeed(&mut self, rows: usize, new: bool) {
@@ -424,6 +355,11 @@ impl Import<'_> {
         self.summary.failed.extend(rows.iter().map(|row| (row.number, why.clone())));
         self.bar.inc(rows.len() as u64);
     }
+}
+
+/// Makes a chunk's key one that was never used.
+fn new_salt() -> String {
+    jiff::Timestamp::now().as_nanosecond().to_string()
 }
 
 fn has_left(gone: Units) -> Error {

@@ -1,6 +1,6 @@
 //! Which network a command talks to, and as whom.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Config, Error, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Assurance, Operation, Outcome, ReadPool, Request};
+use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
@@ -23,7 +23,7 @@ use crate::tables::{ledger_named, partition_named};
 pub const QUORUM_WAIT_MS: u64 = 3_000;
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, clap::Args)]
@@ -282,6 +282,12 @@ impl Connection {
         self.await_reports(is_needed, || self.status()).await
     }
 
+    /// The same from the gateway that a client is using.
+    pub async fn status_at(&self, client: &Client, is_needed: impl Fn(&str) -> bool) -> Result<Status> {
+        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
+        self.await_reports(is_needed, ask).await
+    }
+
     async fn await_reports<F: Future<Output = Result<Status>>>(
         &self,
         is_needed: impl Fn(&str) -> bool,
@@ -327,9 +333,8 @@ impl Connection {
     /// Fails if the ledger, or else any, has opened a partition that the command doesn't know. It follows `latest` reads
     /// by the same client, whose gateway is then up to date.
     pub async fn ensure_knows_partitions(&self, client: &Client, ledger: Option<&str>) -> Result<()> {
-        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
         let is_needed = |partition: &str| self.is_base_chain(partition) && ledger.is_none_or(|name| name == partition);
-        let ledgers = self.await_reports(is_needed, ask).await?.ledgers;
+        let ledgers = self.status_at(client, is_needed).await?.ledgers;
         // No chain opens a new ledger's base chain, so only the approvals tell that there may be one.
         let testimonies = Vec::from_iter(ledgers.iter().filter_map(|one| one.testimony.as_ref()));
         let may_have_grown = !testimonies.is_empty() && testimonies.iter().all(|said| said.approved.is_some());
@@ -345,22 +350,6 @@ impl Connection {
             );
         }
         Ok(())
-    }
-
-    /// The ledger's partitions, with all that it had opened when this was called.
-    pub async fn partitions_of(&self, ledger: LedgerId) -> Result<Vec<String>> {
-        let listed = self.network.partitions_of(ledger).map(|id| self.network.partition_name(id).into());
-        if self.network.lists_every_combination() {
-            return Ok(listed.collect());
-        }
-        let name = &self.network.ledger(ledger).name;
-        let read = ReadPool { partition: name.clone(), ledger: name.clone(), pool: "any".into(), counts: true };
-        let answer = self.operator(name).send(Operation::ReadPool(read)).await.map_err(Into::into).and_then(succeeded);
-        answer.with_context(|| format!("cannot read {name}, which knows its partitions"))?;
-        let ask = || async { Ok(patiently(self.patience(), || self.operator(name).get("/v1/status")).await?) };
-        let ledgers = self.await_reports(|partition| partition == name, ask).await?.ledgers;
-        let opened = ledgers.into_iter().filter(|one| one.name == *name).flat_map(|one| one.opened);
-        Ok(listed.chain(BTreeSet::from_iter(opened)).collect())
     }
 }
 

@@ -10,4 +10,5 @@ mod topology;
 pub use inventory::*;
 pub use reader::{Columns, Source};
 pub use round_trips::*;
+pub use rules::parse_time_ms;
 pub use topology::*;

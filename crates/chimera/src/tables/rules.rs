@@ -129,10 +129,16 @@ fn time_ms(cell: &str, name: &str) -> Result<u64> {
             ),
             None => Ok(ms),
         },
-        Err(_) => {
-            cell.parse::<jiff::Timestamp>().map_err(|_| unclear())?.as_millisecond().try_into().with_context(unclear)
-        }
+        Err(_) => parse_time_ms(cell).map_err(|_| unclear()),
     }
+}
+
+/// A time with its offset. A span of local hours, such as `14:00-18:00`, looks like one.
+pub fn parse_time_ms(text: &str) -> Result<u64> {
+    let offset = jiff::fmt::temporal::Pieces::parse(text)?.to_numeric_offset();
+    let is_on_earth = offset.is_none_or(|offset| (-12 * 3_600..=14 * 3_600).contains(&offset.seconds()));
+    ensure!(is_on_earth, "no time zone has that offset");
+    text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
 }
 
 /// The date and time whose 14 digits these are, but for one zero. A spreadsheet drops the first, and a formula that joins

@@ -271,3 +271,12 @@ fn a_validator_stays_for_a_ledger_whose_charter_neither_the_command_nor_the_node
     }
     is_kept("status --retired ../keys/a.card.json");
 }
+
+#[test]
+fn an_operators_command_does_not_overlook_a_partner_whose_charter_it_lacks() {
+    let site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "cruise").ok();
+    let ran = site.run("hotel", "bookings --ledger hotel home");
+    assert!(ran.out.contains("cruise") || (ran.code == 1 && ran.err.contains("ferry")), "{ran:?}");
+}

@@ -39,6 +39,20 @@ fn a_gateway_with_a_wrong_clock_still_pulls() {
 }
 
 #[test]
+fn a_gateway_with_a_wrong_clock_judges_the_end_of_sales_by_the_ledgers() {
+    let site = Site::up(&["a"]);
+    let soon = jiff::Timestamp::now() + std::time::Duration::from_secs(110);
+    site.run("hotel", &format!("rules --ledger hotel home --sell-until {soon}")).ok();
+    std::fs::write(site.trouble(GATEWAY, "fast-clock"), "").unwrap();
+    site.await_unready(GATEWAY, "clock is wrong");
+    site.run("account", "available hotel:home").ok();
+    assert_eq!(
+        site.run("account", "search home --ledger hotel --partition hotel --json").json()["pools"][0]["free"],
+        100
+    );
+}
+
+#[test]
 fn a_chain_whose_time_is_ahead_is_named() {
     let site = Site::up(&["a"]);
     std::fs::write(site.trouble("a", "fast-clock"), "").unwrap();

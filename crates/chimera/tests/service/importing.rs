@@ -129,3 +129,31 @@ fn a_pool_keeps_its_rules_if_one_of_its_rows_fails() {
     assert_eq!([0, 1, 2].map(read), [(2, 10), (2, 9), (9, 20)]);
     assert!(ran.out.contains("1 loaded, 1 already there") && ran.err.contains("3 rows failed"), "{ran:?}");
 }
+
+#[test]
+fn a_row_is_judged_by_its_pool_and_partner_as_they_are_now() {
+    let site = Site::up(&["a"]);
+    site.write("suite.csv", "ledger,pool,units,partition,shared\nhotel,suite,0-0,hotel+rail,true");
+    site.run("hotel", "partners leave rail --ledger hotel").ok();
+    site.run("hotel", "stock import suite.csv").fails_with("1 row failed");
+    site.run("hotel", "partners allow rail --ledger hotel").ok();
+    assert!(site.run("hotel", "stock import suite.csv").ok().out.contains("1 loaded"));
+    site.run("account", "book hotel:suite rail:seat").ok();
+    site.run("hotel", "retire --ledger hotel suite").ok();
+    site.run("hotel", "stock import suite.csv").fails_with("the pool is retired");
+}
+
+#[test]
+fn a_token_with_a_prefix_runs_commands_on_its_own_pools() {
+    let site = Site::up(&["a"]);
+    site.write("../house.token", site.local("token add --file tokens.toml --operator hotel --prefix night/").ok().out);
+    write_nights(&site, 2);
+    crate::common::eventually("the token to count", || (site.run("house", "status").code == 0).then_some(()));
+    for command in ["stock import nights.csv", "pool --ledger hotel night/0", "bookings --ledger hotel night/0 night/1"]
+    {
+        site.run("house", command).ok();
+    }
+    site.run("hotel", "withdraw --ledger hotel --partition hotel night/0").ok();
+    write_nights(&site, 3);
+    site.run("house", "stock import nights.csv").fails_with("1 row failed");
+}

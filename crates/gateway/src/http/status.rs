@@ -204,6 +204,7 @@ impl<'a> Picture<'a> {
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
         let last_partitions = self.reports.values().filter_map(|report| report.last_partitions.get(&set.id.ledger));
         let base = self.reports.get(&self.network.base_chain(set.id.ledger));
+        let channels = self.reports.values().flat_map(|report| &report.channels);
         LedgerStatus {
             name: self.name(set.id.ledger),
             epoch: set.id.epoch,
@@ -217,6 +218,7 @@ impl<'a> Picture<'a> {
             set: set.clone(),
             opened: self.opened(set.id.ledger).map(|id| self.network.partition_name(id).into()).collect(),
             hidden: base.and_then(|base| retirement::hidden_sides(base, set)),
+            transfers: channels.filter(|((ledger, _), _)| *ledger == set.id.ledger).map(|(_, end)| end.sent).sum(),
             testimony: self.testimony(set),
             last_partition: last_partitions.max().copied().unwrap_or_default(),
             rules: base.map_or(0, |base| base.rules.number()),
@@ -224,7 +226,8 @@ impl<'a> Picture<'a> {
     }
 
     fn opened(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
-        self.shared.sides.of(ledger).into_iter()
+        let named = self.reports.get(&self.network.base_chain(ledger)).into_iter().flat_map(|base| &base.sides);
+        BTreeSet::from_iter(named.copied().chain(self.shared.sides.of(ledger))).into_iter()
     }
 
     fn testimony(&self, set: &ValidatorSet) -> Option<Testimony> {

@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod stranger;
 mod unopened;
+mod untold;
 
 use std::time::SystemTime;
 
@@ -48,6 +49,7 @@ pub struct Read {
     deliveries: Vec<Delivery>,
     cited: Cited,
     /// For an account in an opened partition: the read that takes over if it is a [stranger], and in that, where this one ended.
+    /// For a read of pools: the one with the tokens for [untold] pools.
     on_base_chain: Option<Box<Read>>,
     origin: Option<Box<Outcome>>,
     /// By the clock. Holds that were overdue then don't read as live.
@@ -102,7 +104,7 @@ pub enum Progress {
     /// A search has found this page of a ledger's pools, in that state.
     Page(Read, LedgerId, View, Box<Outcome>),
     /// This is the answer but for the rules, since the partition lacks the pool.
-    Untold((LedgerId, PoolDigest), Box<Outcome>),
+    Untold(Read, (LedgerId, PoolDigest), Box<Outcome>),
 }
 
 /// The ledger whose operator reads, if one does.
@@ -136,6 +138,11 @@ impl Read {
                 )
                 .into()
             }),
+            Operation::ReadPool(_) | Operation::Search(_) => {
+                let is_cited = |base| base != partition && places.iter().any(|place| place.partition == base);
+                let ledger = side.filter(|&ledger| is_cited(network.base_chain(ledger)));
+                ledger.map(|ledger| untold::of_base_chain(network, ledger, (&after, places)).into())
+            }
             _ => None,
         };
         let subject = match op {
@@ -322,7 +329,9 @@ impl Read {
         self.return_to_origin(&mut answer, view.network);
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.is_some() => Progress::Page(self, ledger, state, page),
-            (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => Progress::Untold(pool, answer),
+            (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => {
+                Progress::Untold(self, pool, answer)
+            }
             (answer, _) => self.conclude(answer, has_failed.then(|| self.account_claim(view)).flatten()),
         }
     }

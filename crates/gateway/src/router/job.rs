@@ -58,7 +58,7 @@ pub struct Report {
     pub last_partitions: BTreeMap<LedgerId, PartitionId>,
     /// How many sides a base chain has opened. It is `None` while this replica's state may be of any age.
     pub side_count: Option<u32>,
-    /// Those of them that this process may follow.
+    /// Those of them that this process may follow, or that the operator has stocked for any account to book.
     pub sides: Vec<PartitionId>,
     /// Empty without a roll call.
     pub reachable: Roll,

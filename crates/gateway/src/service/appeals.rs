@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chimera_node::roll::{Finding, RollCall};
 use chimera_ops::Author;
-use chimera_types::{Hash, Identity, LedgerId, Network, ValidatorSet};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId, ValidatorSet};
 
 use crate::shared::{Claim, Ruling};
 use crate::view::Context;
@@ -70,6 +70,20 @@ fn compare_charter(caller: Identity, (member, id): (LedgerId, Hash), context: &C
     Some(if own == id { Finding::Admitted } else { Finding::LackedBy(ledger) })
 }
 
+/// An account must first have declared those ledgers, so whoever tries numbers leaves its signed request in a block.
+fn find_consent(caller: Identity, partition: PartitionId, context: &Context) -> Option<Finding> {
+    let (app, &[ledger]) = (context.replica.app(), &*context.ledgers()) else { return None };
+    let account = context.replica.keys_of(&caller).iter().find_map(|key| app.account_of(key))?;
+    let may_know = context.view().is_ready(None) && app.has_declared(account, &partition.members()?);
+    may_know.then(|| if app.disallowed(partition).is_none() { Finding::Admitted } else { Finding::LackedBy(ledger) })
+}
+
+fn rule(caller: Identity, number: u64, finding: Option<Finding>, context: &mut Context) {
+    if let Some(finding) = finding {
+        context.replica.send_roll_call([caller], RollCall::Ruling(number, vec![finding]).encode());
+    }
+}
+
 impl Appellant {
     /// Returns whether that has settled a question.
     pub fn receive(&mut self, from: Identity, bytes: &[u8], context: &mut Context) -> bool {
@@ -86,9 +100,11 @@ impl Appellant {
                 false
             }
             Some(RollCall::Charter(number, member, id)) => {
-                if let Some(finding) = compare_charter(from, (member, id), context) {
-                    context.replica.send_roll_call([from], RollCall::Ruling(number, vec![finding]).encode());
-                }
+                rule(from, number, compare_charter(from, (member, id), context), context);
+                false
+            }
+            Some(RollCall::Consent(number, partition)) => {
+                rule(from, number, find_consent(from, partition, context), context);
                 false
             }
             Some(RollCall::Ruling(number, findings)) if context.replica.is_validator(&from) => {
@@ -138,6 +154,7 @@ impl Question {
         let message = match claim {
             Claim::Account(name) => RollCall::Appeal(number, name, None),
             Claim::Charter(member) => RollCall::Charter(number, member, context.network.charter_id(member)?),
+            Claim::Consent(partition) => RollCall::Consent(number, partition),
             Claim::OwnKey => {
                 let authority = &context.shared.authority;
                 let (_, secret) = authority.signers.get(&None)?;

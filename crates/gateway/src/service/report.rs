@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_types::{Application, CLOCK_TOLERANCE_MS};
+use chimera_types::{CLOCK_TOLERANCE_MS, PartitionId};
 use tokio::sync::oneshot;
 
 use super::roll::{Roster, is_unwatched};
@@ -94,6 +94,15 @@ impl Reporter {
     }
 }
 
+fn named_sides(context: &Context) -> Vec<PartitionId> {
+    let [ledger] = *context.ledgers() else { return Vec::new() };
+    let app = context.replica.app();
+    let is_stocked =
+        |side: PartitionId| side.is_opened() && app.has_stocked(side) && app.agrees_on(side, context.network);
+    let is_named = |&side: &_| context.shared.sides.has(ledger, Known::Side, side) || is_stocked(side);
+    context.view().peers(ledger).filter(is_named).collect()
+}
+
 fn report(
     route: &Route,
     batchers: &[Batcher],
@@ -111,7 +120,6 @@ fn report(
         (ledger, app.peers(ledger).chain([context.partition]).filter(|id| !id.is_opened()).max().unwrap_or_default())
     };
     let oldest_ms = batchers.iter().filter_map(Batcher::oldest_sealed_ms).min();
-    let may_follow = |&side: &_| context.shared.sides.has(context.ledgers()[0], Known::Side, side);
     Report {
         status: context.replica.status(),
         sets: context.replica.sets().clone(),
@@ -122,7 +130,7 @@ fn report(
         planned_channels: planned.map(counted).collect(),
         last_partitions: context.ledgers().iter().map(last_of).collect(),
         side_count: (route.is_ready(None) && !context.is_shut_out).then(|| context.view().side_count()),
-        sides: app.sides().into_iter().map(|(side, _)| side).filter(may_follow).collect(),
+        sides: named_sides(context),
         reachable,
         particulars,
     }

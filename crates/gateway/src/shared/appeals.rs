@@ -15,6 +15,8 @@ pub enum Claim {
     Account(String),
     /// At a base chain: this gateway's charter of a ledger.
     Charter(LedgerId),
+    /// At a base chain: the other members of a partition, as the ledger's partners.
+    Consent(PartitionId),
 }
 
 /// Whether the ledgers have admitted it, once validators have said.

@@ -2,7 +2,7 @@
 //!
 //! Validators show a partition only to the parties that it knows, so nothing else would let a read see what others have there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use chimera_ops::Reason;
@@ -20,7 +20,7 @@ pub struct Introductions(Mutex<BTreeMap<LedgerId, Desk>>);
 
 #[derive(Default)]
 struct Desk {
-    unsent: Vec<PartitionId>,
+    unsent: BTreeSet<PartitionId>,
     asked: BTreeMap<PartitionId, Asked>,
 }
 
@@ -43,12 +43,12 @@ impl Introductions {
         if is_due {
             let first = earlier.map_or(now, |asked| asked.first);
             desk.asked.insert(partition, Asked { first, last: now, refusal: None });
-            desk.unsent.push(partition);
+            desk.unsent.insert(partition);
         }
         is_due
     }
 
-    pub fn take_unsent(&self, ledger: LedgerId) -> Vec<PartitionId> {
+    pub fn take_unsent(&self, ledger: LedgerId) -> BTreeSet<PartitionId> {
         self.0.lock().get_mut(&ledger).map(|desk| std::mem::take(&mut desk.unsent)).unwrap_or_default()
     }
 

@@ -4,6 +4,7 @@ mod appeals;
 mod authority;
 mod breadth;
 mod charters;
+mod clocks;
 mod destinations;
 mod drain;
 mod exclusions;
@@ -28,6 +29,7 @@ pub use self::appeals::{Claim, Ruling};
 pub use self::authority::Authority;
 use self::breadth::Seats;
 use self::charters::Charters;
+use self::clocks::Clocks;
 use self::destinations::Destinations;
 pub use self::drain::{Drain, Phase};
 pub use self::exclusions::Closure;
@@ -51,6 +53,7 @@ const ADVANCES_KEPT: usize = 4_096;
 pub struct Shared {
     pub authority: Authority,
     pub charters: Charters,
+    pub clocks: Clocks,
     pub destinations: Destinations,
     pub own_ledgers: OwnLedgers,
     pub drain: Arc<Drain>,
@@ -74,6 +77,7 @@ impl Shared {
         Ok(Shared {
             authority,
             charters: Charters::default(),
+            clocks: Clocks::default(),
             destinations: Destinations::default(),
             own_ledgers: OwnLedgers::default(),
             drain,

@@ -7,19 +7,31 @@ use chimera_types::LedgerId;
 use parking_lot::RwLock;
 
 #[derive(Default)]
-pub struct OwnLedgers(RwLock<BTreeSet<LedgerId>>);
+pub struct OwnLedgers {
+    admitting: RwLock<BTreeSet<LedgerId>>,
+    /// Those that must hear of them even if they hide no side, since a check has asked whom they allow.
+    asked: RwLock<BTreeSet<LedgerId>>,
+}
 
 impl OwnLedgers {
     /// If that adds a ledger, it returns all, since their base chains must hear of it.
     pub fn note(&self, ledger: LedgerId, admits: bool) -> Vec<LedgerId> {
-        let was_admitted = self.0.read().contains(&ledger);
+        let was_admitted = self.admitting.read().contains(&ledger);
         if was_admitted && !admits {
-            self.0.write().remove(&ledger);
+            self.admitting.write().remove(&ledger);
         }
-        if admits && !was_admitted && self.0.write().insert(ledger) { self.all() } else { Vec::new() }
+        if admits && !was_admitted && self.admitting.write().insert(ledger) { self.all() } else { Vec::new() }
+    }
+
+    pub fn want_declared_at(&self, ledger: LedgerId) {
+        self.asked.write().insert(ledger);
+    }
+
+    pub fn are_wanted_at(&self, ledger: LedgerId) -> bool {
+        self.asked.read().contains(&ledger)
     }
 
     pub fn all(&self) -> Vec<LedgerId> {
-        self.0.read().iter().copied().collect()
+        self.admitting.read().iter().copied().collect()
     }
 }

@@ -19,11 +19,12 @@ use tokio::time::{sleep, timeout_at};
 use super::span::{Answered, PART_WAIT_MAX, Span};
 use super::stock::{Pools, Site, Stock};
 use crate::errors;
-use crate::shared::Looks;
+use crate::shared::{Claim, Looks};
 use crate::view::ReadView;
 
 /// Between the looks of a check that awaits surveys, or units on their way.
 const LOOK_GAP: Duration = Duration::from_millis(50);
+const RULING_GAP: Duration = Duration::from_millis(5);
 
 /// Options of one ledger, with few enough pools for one turn of a partition.
 #[derive(Clone, Default)]
@@ -50,6 +51,8 @@ struct Findings {
     doubted: BTreeSet<PoolDigest>,
     /// The capped pools of which the account may hold units in a partition that wasn't read.
     uncounted: BTreeSet<PoolDigest>,
+    /// Whether the ledger allows the other members of `home`, unless its validators have yet to say.
+    allows_partners: Option<bool>,
 }
 
 pub async fn judge(span: &Span, check: &Check) -> Answered {
@@ -60,8 +63,10 @@ pub async fn judge(span: &Span, check: &Check) -> Answered {
     let mut options = BTreeMap::new();
     let mut unread = BTreeSet::from_iter(all.iter().flat_map(|findings| findings.silent.iter().copied()));
     for findings in &all {
-        let bar = all.iter().filter(|other| other.home == findings.home).find_map(Findings::bar);
-        for (at, bundle, verdict) in findings.verdicts(bar) {
+        let members = all.iter().filter(|other| other.home == findings.home);
+        let bars = Vec::from_iter(members.flat_map(Findings::bars));
+        unread.extend(findings.allows_partners.is_none().then_some(findings.base));
+        for (at, bundle, verdict) in findings.verdicts(&bars) {
             if verdict.reason == Some(Reason::Busy) {
                 let doubted = digests(bundle).filter(|pool| findings.doubted.contains(pool));
                 unread.extend(doubted.flat_map(|pool| findings.unseen(pool)).filter(|&one| span.network.knows(one)));
@@ -106,6 +111,9 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
     let (shared, since) = (span.shared(), Instant::now());
     let deadline = span.deadline.min((since + PART_WAIT_MAX).into());
     let mut findings = look(span, site, group.clone()).await?;
+    if findings.bars().is_empty() && !shared.sides.strangers(findings.home).is_empty() {
+        findings.allows_partners = timeout_at(deadline, allows_partners(span, site)).await.ok();
+    }
     loop {
         findings.add_surveys(span, since);
         let unsure = findings.pools_of(&[Reason::Busy]);
@@ -122,7 +130,24 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
             look(span, site, group.clone()).await
         };
         let Ok(Ok(later)) = timeout_at(deadline, again).await else { return Ok(findings) };
-        findings = later;
+        findings = Findings { allows_partners: findings.allows_partners, ..later };
+    }
+}
+
+/// For a partition that the account hasn't used. Only the ledger's validators know, and a `local` check asks nobody.
+async fn allows_partners(span: &Span, (ledger, home): (LedgerId, PartitionId)) -> bool {
+    let (shared, base) = (span.shared(), span.network.base_chain(ledger));
+    if span.consistency() == Consistency::Local {
+        return true;
+    }
+    shared.own_ledgers.want_declared_at(ledger);
+    let ruling = shared.appeals.lodge(base, Claim::Consent(home));
+    shared.node().inspect(|node| _ = node.send(base, ()));
+    loop {
+        match ruling.get() {
+            Some(&allows) => return allows,
+            None => sleep(RULING_GAP).await,
+        }
     }
 }
 
@@ -133,6 +158,7 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
     let stock = site(base).stock(span, &pools, Duration::MAX).await?;
 
     let (judged, now_ms) = (options.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let now_ms = shared.clocks.now_ms(ledger).unwrap_or(now_ms);
     let rules = move |_, _, view: ReadView| {
         let broken = judged.iter().map(|(_, bundle)| view.replica.app().broken_rule(bundle, now_ms));
         (false, Some((Vec::from_iter(broken), view.replica.sets().latest(ledger).clone())))
@@ -149,10 +175,10 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
         return Err(errors::solo().into());
     }
     let mut others = stock.holders.clone();
-    others.extend(is_in_use.then_some(home));
+    others.extend((is_in_use || !stock.placed.is_empty()).then_some(home));
     others.extend(span.cited().filter(|&cited| span.network.ledgers_of(cited).contains(&ledger)));
     others.remove(&base);
-    let is_needed = |partition| partition == home || span.cites(partition);
+    let is_needed = |partition| (partition == home && is_in_use) || span.cites(partition);
     let wait_max = |partition| if is_needed(partition) { Duration::MAX } else { PART_WAIT_MAX };
     let looks = Vec::from_iter(others.iter().map(|&other| site(other).stock(span, &pools, wait_max(other))));
     let (silent, surveyed, doubted, uncounted) = Default::default();
@@ -167,6 +193,7 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
         surveyed,
         doubted,
         uncounted,
+        allows_partners: Some(true),
     };
     for (stock, partition) in join_all(looks).await.into_iter().zip(others) {
         match stock {
@@ -195,10 +222,28 @@ fn serving(want: &Want, supply: impl Iterator<Item = Units>) -> (usize, Reason) 
 }
 
 impl Findings {
-    /// Why the account can book nothing in that partition.
-    fn bar(&self) -> Option<Reason> {
+    /// Why this ledger would serve no bundle in that partition, whatever its own leg. It is `Busy` if that isn't known.
+    fn bars(&self) -> Vec<Reason> {
         let is_suspended = self.stocks[&self.base].standing.as_ref().is_some_and(|own| own.suspended);
-        is_suspended.then_some(Reason::AccountSuspended).or_else(|| self.stocks.get(&self.home)?.bar)
+        let bars = [
+            is_suspended.then_some(Reason::AccountSuspended),
+            self.stocks.get(&self.home).and_then(|home| home.bar),
+            self.allows_partners.map_or(Some(Reason::Busy), |allows| (!allows).then_some(Reason::NotAllowed)),
+            self.passes_limit(1).then_some(Reason::AccountLimit),
+        ];
+        bars.into_iter().flatten().collect()
+    }
+
+    /// Whether so many more units would take the account beyond its `max_units`.
+    fn passes_limit(&self, more: usize) -> bool {
+        let standing = |partition| self.stocks.get(partition)?.standing.as_ref();
+        let units = standing(&self.home).map_or(0, |own| own.units) + more as u64;
+        standing(&self.base).and_then(|own| own.max_units).is_some_and(|most| units > most.into())
+    }
+
+    /// Whether only `home` could tell of the pool's units, and wasn't read.
+    fn is_unread(&self, pool: &PoolDigest) -> bool {
+        self.stocks[&self.base].placed.contains(pool) && !self.stocks.contains_key(&self.home)
     }
 
     /// The partitions that weren't read, and from which a booking could recall units.
@@ -207,15 +252,15 @@ impl Findings {
         holders.copied().filter(|holder| !self.stocks.contains_key(holder))
     }
 
-    fn verdicts(&self, bar: Option<Reason>) -> impl Iterator<Item = (usize, &Bundle, Availability)> {
+    fn verdicts(&self, bars: &[Reason]) -> impl Iterator<Item = (usize, &Bundle, Availability)> {
         let options = self.options.iter().zip(&self.broken_rules);
-        options.map(move |((at, bundle), rule)| (*at, bundle, self.judge(bundle, bar, *rule)))
+        options.map(move |((at, bundle), rule)| (*at, bundle, self.judge(bundle, bars, *rule)))
     }
 
     /// Those of the options that have one of these reasons.
     fn pools_of(&self, reasons: &[Reason]) -> BTreeSet<PoolDigest> {
-        let verdicts =
-            self.verdicts(self.bar()).filter(|(.., own)| own.reason.is_some_and(|own| reasons.contains(&own)));
+        let bars = self.bars();
+        let verdicts = self.verdicts(&bars).filter(|(.., own)| own.reason.is_some_and(|own| reasons.contains(&own)));
         verdicts.flat_map(|(_, bundle, _)| digests(bundle)).copied().collect()
     }
 
@@ -261,18 +306,18 @@ impl Findings {
     }
 
     fn perhaps_for_sale(&self, pool: &PoolDigest) -> Units {
-        match self.doubted.contains(pool) {
+        match self.doubted.contains(pool) || self.is_unread(pool) {
             true => Units::every(),
             false => self.views(pool).fold(self.for_sale(pool), |all, one| all.union(&one.pending)),
         }
     }
 
-    fn judge(&self, bundle: &Bundle, bar: Option<Reason>, broken_rule: Option<Reason>) -> Availability {
+    fn judge(&self, bundle: &Bundle, bars: &[Reason], broken_rule: Option<Reason>) -> Availability {
         let (base, home, want) = (&self.stocks[&self.base], self.stocks.get(&self.home), &bundle.choices[0].want);
         let (free, lack) = serving(want, digests(bundle).map(|pool| self.for_sale(pool)));
         let (at_most, _) = serving(want, digests(bundle).map(|pool| self.perhaps_for_sale(pool)));
         let is_on_sale = |digest| {
-            let is_at_home = home.is_some_and(|home| home.pools.contains_key(digest));
+            let is_at_home = home.is_some_and(|home| home.pools.contains_key(digest)) || self.is_unread(digest);
             base.pools.get(digest).is_some_and(|pool| !pool.retired && (pool.rules.shared || is_at_home))
         };
         let passes_cap = |digest| {
@@ -282,18 +327,17 @@ impl Findings {
                 .and_then(|pool| pool.rules.max_per_account)
                 .is_some_and(|cap| held + want.count() > cap as usize)
         };
-        let units = home.and_then(|home| home.standing.as_ref()).map_or(0, |own| own.units)
-            + (want.count() * bundle.pools.len()) as u64;
-        let passes_limit = base.standing.as_ref().and_then(|own| own.max_units).is_some_and(|most| units > most.into());
+        let passes_limit = self.passes_limit(want.count() * bundle.pools.len());
         let reasons = [
-            bar,
+            bars.iter().copied().find(|bar| !matches!(bar, Reason::AccountLimit | Reason::Busy)),
             (!digests(bundle).all(is_on_sale)).then_some(Reason::UnknownPool),
             // An offer is asked for only once the option is known to be available.
             broken_rule.filter(|&rule| rule != Reason::OfferKeys),
             (at_most < want.count()).then_some(lack),
-            passes_limit.then_some(Reason::AccountLimit),
+            (passes_limit || bars.contains(&Reason::AccountLimit)).then_some(Reason::AccountLimit),
             digests(bundle).any(passes_cap).then_some(Reason::MaxPerAccount),
             (free < want.count() || digests(bundle).any(|pool| self.uncounted.contains(pool))).then_some(Reason::Busy),
+            bars.contains(&Reason::Busy).then_some(Reason::Busy),
         ];
         let reason = reasons.into_iter().flatten().next();
         Availability { available: reason.is_none(), reason, free: free as u32 }

@@ -28,6 +28,8 @@ pub struct Stock {
     pub bar: Option<Reason>,
     /// On a base chain: the other partitions whose units or bookings bear on a booking in `home`, and that the node can see.
     pub holders: BTreeSet<PartitionId>,
+    /// On a base chain: the pools that aren't shared, and of which `home` may have units. Only `home` can tell.
+    pub placed: BTreeSet<PoolDigest>,
     /// On a base chain: the holders from which a booking could pull or recall each shared pool's units.
     pub sources: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// On a base chain: the holders of each capped pool that have been told of the account.
@@ -86,7 +88,7 @@ impl Site {
         let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
         let (mut holders, mut sources, mut capped_in) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
-        let account = view.shared.authority.account.as_deref().unwrap_or_default();
+        let (account, mut placed) = (view.shared.authority.account.as_deref().unwrap_or_default(), BTreeSet::new());
         let knows_account = |&holder: &PartitionId| match holder.is_opened() {
             true => view.network.knows(holder) && app.has_introduced(account, holder),
             false => !view.shared.health.is_turned_away_from(holder),
@@ -94,6 +96,7 @@ impl Site {
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
             let all = app.holders(ledger, digest);
+            placed.extend((!rules.shared && all.contains(&self.home)).then_some(*digest));
             holders.extend(all.iter().copied().filter(bears));
             capped_in
                 .extend(rules.max_per_account.map(|_| (*digest, all.iter().copied().filter(knows_account).collect())));
@@ -113,6 +116,7 @@ impl Site {
         Stock {
             pools,
             holders,
+            placed,
             sources,
             capped_in,
             transits,

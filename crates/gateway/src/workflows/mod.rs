@@ -2,6 +2,7 @@
 
 mod appeal;
 mod arrival;
+mod gate;
 mod search;
 mod untold;
 
@@ -12,6 +13,7 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::appeal::Appeal;
 use self::arrival::Arrival;
+use self::gate::{Gate, Passage};
 use self::search::{Search, Stage};
 use crate::batcher::{Unanswered, Write};
 use crate::errors;
@@ -26,6 +28,7 @@ pub enum Workflow {
     Search(Box<Search>),
     /// The answer to a read of a pool that its partition lacks.
     Untold((LedgerId, PoolDigest), Box<Outcome>),
+    Gate(Box<Gate<Workflow>>),
     Arrival(Box<Arrival>),
     Appeal(Box<Appeal>),
 }
@@ -48,6 +51,7 @@ impl From<Stage> for Workflow {
     fn from(stage: Stage) -> Workflow {
         match stage {
             Stage::Counting(search) => Workflow::Search(search),
+            Stage::Gated(read, search) => Workflow::Gate(Gate::new(read, Workflow::Search(search))),
             Stage::Restarted(read) => Workflow::Read(read),
         }
     }
@@ -55,7 +59,11 @@ impl From<Stage> for Workflow {
 
 impl Task for Workflow {
     fn as_read(&mut self) -> Option<&mut Read> {
-        if let Workflow::Read(read) = self { Some(read) } else { None }
+        match self {
+            Workflow::Read(read) => Some(read),
+            Workflow::Gate(gate) => gate.as_read(),
+            _ => None,
+        }
     }
 
     fn step(self, reply: &Reply, patient: bool, view: ReadView) -> Step<Workflow> {
@@ -75,11 +83,24 @@ impl Task for Workflow {
                 Some(Progress::Page(read, ledger, state, page)) => {
                     Search::begin(read, ledger, state, *page, view).map(Into::into)
                 }
-                Some(Progress::Untold(pool, answer)) => Workflow::Untold(pool, answer).step(reply, patient, view),
+                Some(Progress::Untold(mut read, pool @ (ledger, _), answer)) => {
+                    let next = match read.take_base_read(ledger, view) {
+                        _ if !view.shared.runs(view.network.base_chain(ledger)) => {
+                            return Step::Answer(Answer::Ready(answer));
+                        }
+                        Some(read) => Workflow::Gate(Gate::new(read, Workflow::Untold(pool, answer))),
+                        None => Workflow::Untold(pool, answer),
+                    };
+                    next.step(reply, patient, view)
+                }
             },
             Workflow::Untold((ledger, _), _) if view.partition != view.network.base_chain(ledger) => {
                 Step::Forward(view.network.base_chain(ledger), self)
             }
+            Workflow::Gate(gate) => match gate.step(patient, view) {
+                Passage::Open(next) => next.step(reply, patient, view),
+                Passage::Shut(step) => step.map(Workflow::Gate),
+            },
             Workflow::Untold(pool, mut answer) => {
                 untold::add_rules(&mut answer, pool, view);
                 Step::Answer(Answer::Ready(answer))
@@ -96,9 +117,9 @@ impl Task for Workflow {
 
     fn give_up(self, network: &Network, error: OpError) -> Answer {
         match self {
-            Workflow::Read(_) => Answer::error(None, error),
+            Workflow::Read(_) | Workflow::Gate(_) | Workflow::Untold(..) => Answer::error(None, error),
+            Workflow::Search(search) if search.lacks_pools() => Answer::error(None, error),
             Workflow::Search(search) => search.into_page().into(),
-            Workflow::Untold(_, answer) => Answer::Ready(answer),
             Workflow::Arrival(arrival) => arrival.give_up(network),
             Workflow::Appeal(appeal) => appeal.give_up(),
         }

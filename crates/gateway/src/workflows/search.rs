@@ -34,11 +34,17 @@ pub struct Search {
     /// The free units of each of the page's pools, by partition.
     free: BTreeMap<String, Vec<u32>>,
     lag: Option<Lag>,
+    /// Until the base chain has completed the page: the positions of the listed pools that `home` lacks.
+    untold: Option<Vec<usize>>,
+    /// `home` has a peer that this node doesn't know, so it can't tell what is free elsewhere.
+    lacks_peer: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most are reads, which should need no allocation")]
 pub enum Stage {
     Counting(Box<Search>),
+    /// It goes on once the base chain has answered that read.
+    Gated(Read, Box<Search>),
     /// It reads its page again.
     Restarted(Read),
 }
@@ -52,37 +58,67 @@ struct Lag {
 }
 
 impl Search {
-    pub(super) fn begin(read: Read, ledger: LedgerId, state: View, mut page: Outcome, view: ReadView) -> Step<Stage> {
+    pub(super) fn begin(
+        mut read: Read,
+        ledger: LedgerId,
+        state: View,
+        mut page: Outcome,
+        view: ReadView,
+    ) -> Step<Stage> {
         if let (Some(Operation::Search(search)), Some(shared), None) = (read.op(), &read.shared_pools, &page.next)
             && let Some(scope) = search.scope(view.network, read.home)
         {
             let home = (view.partition == read.home).then(|| (view.replica.app(), state.at(read.begun_ms), ledger));
             untold::fill(&mut page, (search, &scope), shared, home);
         }
-        let now_ms = read.begun_ms.max(view.replica.app().latest_time_ms(ledger));
-        let (home, base) = (read.home, view.network.base_chain(ledger));
-        let unvisited = Vec::from_iter((home != base).then_some(base));
-        let (channels, free) = Default::default();
-        let mut search = Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag: None });
-        if view.lacks_partition_of(ledger) {
+        let (home, base, app) = (read.home, view.network.base_chain(ledger), view.replica.app());
+        let now_ms = view.shared.clocks.now_ms(ledger).unwrap_or(read.begun_ms).max(app.latest_time_ms(ledger));
+        let untold = match read.op() {
+            _ if home == base || !view.shared.runs(base) => None,
+            Some(Operation::Search(search)) if search.containing.is_some() => {
+                (page.next.is_none() || read.shared_pools.is_some()).then(Vec::new)
+            }
+            Some(Operation::Search(search)) if search.prefix.is_some() => Some(Vec::new()),
+            _ => {
+                let lacks = |pool| view.partition != home || app.pool_number(ledger, &PoolDigest::of(pool)).is_none();
+                let lacking = page.pools.iter().flatten().enumerate().filter(|(_, counts)| lacks(&counts.pool));
+                Some(Vec::from_iter(lacking.map(|(at, _)| at))).filter(|lacking| !lacking.is_empty())
+            }
+        };
+        let base_read =
+            (untold.is_some() && read.shared_pools.is_none()).then(|| read.take_base_read(ledger, view)).flatten();
+        let (unvisited, lacks_peer) = (Vec::from_iter((home != base).then_some(base)), view.lacks_partition_of(ledger));
+        let (channels, free, lag) = Default::default();
+        let mut search =
+            Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag, untold, lacks_peer });
+        if lacks_peer && !search.lacks_pools() {
             return Step::Answer(search.into_page().into());
         }
         if view.partition == home {
             search.note_channels(state, view);
         }
-        search.go_on()
+        search.go_on().map(|stage| match (base_read, stage) {
+            (Some(read), Stage::Counting(search)) => Stage::Gated(read, search),
+            (_, stage) => stage,
+        })
+    }
+
+    /// Whether the page would be wrong without the base chain.
+    pub(super) fn lacks_pools(&self) -> bool {
+        self.untold.is_some()
     }
 
     pub(super) fn step(mut self: Box<Self>, patient: bool, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
-        if patient && view.shared.due_declaration(ledger, app).is_some() {
+        if view.replica.has_left() {
+            return Step::Answer(self.into_page().into());
+        } else if patient && view.shared.due_declaration(ledger, app).is_some() {
             return Step::Wait(Stage::Counting(self));
         }
-        if let (None, Some(Operation::Search(search))) = (self.lag, self.read.op())
-            && view.partition == view.network.base_chain(ledger)
-        {
+        if let (Some(positions), Some(Operation::Search(search))) = (self.untold.take(), self.read.op()) {
+            untold::cite(&mut self.page, ledger, view);
             match search.scope(view.network, self.home) {
-                None => untold::add_pools(&mut self.page, search, ledger, view),
+                None => untold::add_pools(&mut self.page, (search, &positions), ledger, view),
                 Some(scope) if self.page.next.is_none() && self.read.shared_pools.is_none() => {
                     let (pools, rest) = untold::shared_pools(search, &scope, ledger, view);
                     if !pools.is_empty() || rest.is_some() {
@@ -103,6 +139,7 @@ impl Search {
             None if !view.is_ready(Some(ledger))
                 || view.is_lagging
                 || view.is_shut_out
+                || self.lacks_peer
                 || view.lacks_partition_of(ledger) =>
             {
                 Step::Answer(self.into_page().into())

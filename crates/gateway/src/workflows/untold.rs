@@ -60,17 +60,29 @@ pub fn fill(
 
 /// At the base chain, for `read_pool`.
 pub fn add_rules(answer: &mut Outcome, (ledger, pool): (LedgerId, PoolDigest), view: ReadView) {
-    let rules = view.replica.app().read_pool_by_digest(View::Decided, ledger, &pool).rules;
-    answer.rules = rules.shared.then_some(rules);
+    if !view.replica.has_left() {
+        let rules = view.replica.app().read_pool_by_digest(View::Decided, ledger, &pool).rules;
+        answer.rules = rules.shared.then_some(rules);
+        cite(answer, ledger, view);
+    }
 }
 
-/// At the base chain, for any other search.
-pub fn add_pools(page: &mut Outcome, search: &Search, ledger: LedgerId, view: ReadView) {
+/// Has an answer's token cover what it takes from the base chain.
+pub fn cite(answer: &mut Outcome, ledger: LedgerId, view: ReadView) {
+    let app = view.replica.app();
+    answer.token = answer.token.take().map(|token| token.and(app.place_at(Some(ledger), app.height(Some(ledger)))));
+}
+
+/// At the base chain, for any other search. If that lists its pools, those at these positions are `untold`.
+pub fn add_pools(page: &mut Outcome, (search, untold): (&Search, &[usize]), ledger: LedgerId, view: ReadView) {
     let (app, limit) = (view.replica.app(), search.limit.unwrap_or(PAGE_DEFAULT) as usize);
     let (pools, next) = (page.pools.get_or_insert_default(), &mut page.next);
     if search.prefix.is_none() {
-        for own in pools.iter_mut().filter(|own| !own.shared && app.is_shared(ledger, &PoolDigest::of(&own.pool))) {
-            own.show_rules(app.read_pool(View::Decided, ledger, &own.pool).rules);
+        for &at in untold {
+            let rules = app.read_pool(View::Decided, ledger, &pools[at].pool).rules;
+            if rules.shared {
+                pools[at].show_rules(rules);
+            }
         }
         return;
     }

@@ -58,6 +58,7 @@ fn a_cancel_in_another_partition_is_refused_and_giving_up_finds_the_booking() {
 #[test]
 fn a_read_never_answers_from_before_its_token() {
     let cluster = Cluster::start();
+    cluster.stock("0-9");
     let future = |partition| Token::new(&cluster.network, [Place::new(partition, None, 1 << 40)]);
     let read = |token| with(read_rooms(SHARED), json!({"after": [token], "wait_ms": 100, "consistency": "local"}));
     assert_eq!(at(&cluster.send(&read(future(chimera_types::PartitionId::listed(2)))), "/error/code"), "behind");

@@ -67,3 +67,54 @@ fn reads_show_the_shared_pools_that_their_partition_has_not_been_told_of() {
         assert_eq!(["x/a", "x/c"].map(|pool| read(pool).rules.is_some_and(|rules| rules.shared)), [true, false]);
     }
 }
+
+/// Shares `x/a`, whose units stay on the base chain, with this cap. Returns the write's token.
+fn share_with_cap(cluster: &Cluster, cap: u32) -> serde_json::Value {
+    let stock =
+        json!({"op": "stock", "key": "a", "ledger": "hotel", "pool": "x/a", "units": "0-9", "partition": "hotel"});
+    cluster.commit(HOTEL, &stock);
+    let rules = json!({"shared": true, "max_per_account": cap});
+    let share = json!({"op": "set_rules", "key": cap.to_string(), "ledger": "hotel", "pools": ["x/a"], "rules": rules});
+    json!(cluster.commit(HOTEL, &share).token)
+}
+
+/// The cap that each kind of read shows in the shared partition, or its error.
+fn caps_at(cluster: &Cluster, node: &str, how: serde_json::Value) -> [serde_json::Value; 4] {
+    let search = |what| with(json!({"op": "search"}), what);
+    let [by_name, by_text, listed] =
+        [json!({"prefix": "x/"}), json!({"prefix": "", "containing": "/"}), json!({"pools": ["x/a"]})].map(search);
+    [json!({"op": "read_pool", "pool": "x/a"}), by_name, by_text, listed].map(|read| {
+        let read = with(with(read, json!({"partition": SHARED, "ledger": "hotel"})), how.clone());
+        let answer = cluster.post(node, ACCOUNT, &read);
+        let paths = ["/error/code", "/rules/max_per_account", "/pools/0/rules/max_per_account"];
+        paths.map(|path| or_null(&answer, path)).into_iter().find(|found| !found.is_null()).unwrap_or_default()
+    })
+}
+
+#[test]
+fn the_rules_of_such_a_pool_are_as_new_as_the_base_chains_token() {
+    let cluster = Cluster::start();
+    let token = share_with_cap(&cluster, 9);
+    assert_eq!(caps_at(&cluster, "h", json!({"consistency": "local", "after": [token]})), [9; 4]);
+    cluster.cut_off(&["h"]);
+    let latest = with(read_rooms("hotel"), json!({"wait_ms": 200}));
+    eventually("the cut holds", || cluster.post("h", ACCOUNT, &latest).error.is_some());
+    let token = share_with_cap(&cluster, 2);
+    let caps = caps_at(&cluster, "h", json!({"consistency": "local", "after": [token], "wait_ms": 100}));
+    assert!(caps.iter().all(|cap| cap == "behind" || cap == 2), "{caps:?}");
+}
+
+#[test]
+fn a_validator_that_has_left_the_ledger_takes_no_rules_from_its_old_copy() {
+    let cluster = Cluster::start();
+    share_with_cap(&cluster, 9);
+    assert_eq!(caps_at(&cluster, "s0", json!({})), [9; 4]);
+    let leave = json!({"op": "set_validators", "key": "leave", "ledger": "hotel", "force": true});
+    cluster.commit(HOTEL, &with(leave, json!({"validators": [{"name": "s0", "weight": 0}]})));
+    share_with_cap(&cluster, 2);
+    eventually("it answers as the rail's validators do", || {
+        let caps = caps_at(&cluster, "s0", json!({"wait_ms": 1_000}));
+        assert!(!caps.contains(&json!(9)), "{caps:?}");
+        caps.iter().all(serde_json::Value::is_null)
+    });
+}

@@ -59,6 +59,10 @@ impl Inventory {
         ledgers.len() > 1 && self.has_hidden_sides() && !self.openings().aliases.has_declared(account, ledgers)
     }
 
+    pub fn has_declared(&self, account: &str, ledgers: &[LedgerId]) -> bool {
+        self.openings().aliases.has_declared(account, ledgers)
+    }
+
     /// The id under which this base chain has opened a partition of the same ledgers, or would.
     pub fn current_id(&self, partition: PartitionId) -> PartitionId {
         self.sides[0].state.open_side_like(partition).unwrap_or(partition.with_serial(0))

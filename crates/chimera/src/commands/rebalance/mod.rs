@@ -6,31 +6,33 @@
 
 pub mod demand;
 pub mod families;
+mod modes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use chimera_gateway::status::{Mode, Status};
 use chimera_ops::limits::{PAGE_MAX, POOLS_PER_OPERATION_MAX, UNITS_PER_MOVE_MAX, moved_units};
-use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, ReadPool, Request, Search};
+use chimera_ops::{Consistency, Feed, ListBookings, Move, Operation, Outcome, PoolCounts, Request, Search};
 use serde_json::json;
 use tokio::sync::watch;
 
 use self::demand::{PoolDemand, Transfer, transfers};
 use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_one_sided};
+use self::modes::Modes;
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::items::send_moves;
 use super::output::printable;
-use super::target::{Connection, QUORUM_WAIT_MS, Target, random_key};
+use super::partitions;
+use super::release::ensure_none_barred;
+use super::target::{Connection, Target, random_key};
 use crate::interrupt::Interrupt;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A family that could not be moved is counted again after this long.
 const FAMILY_REST: Duration = Duration::from_millis(500);
-const MODES_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// More pools than this that sell at once wait for their page to come round.
 const SELLING_POOLS_MAX: usize = 4_096;
 
@@ -76,22 +78,21 @@ struct Rebalancer {
     cursor: Option<String>,
     /// Where each partition's feed stands, in the order of the partitions.
     feeds: Vec<String>,
-    /// The partitions that take no bundles now.
-    idle: watch::Receiver<Vec<String>>,
+    modes: watch::Receiver<Modes>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let connection = args.target.connect().await?;
-    let (id, ledger) = connection.ledger(&args.ledger)?;
-    let mut partitions = connection.partitions_of(id).await?;
+    let ledger = connection.ledger(&args.ledger)?.1;
+    let mut partitions = partitions::all_of(&connection, &ledger, "any").await?;
     if !args.partitions.is_empty() {
         let chosen = args.partitions.iter().map(|name| connection.partition(name)).collect::<Result<BTreeSet<_>>>()?;
         partitions.retain(|partition| chosen.contains(partition));
         ensure!(partitions.len() == chosen.len() && chosen.len() > 1, "name two or more partitions of {ledger}");
     }
     let limit = args.seconds.map_or(Duration::MAX, Duration::from_secs);
-    let (modes, idle) = watch::channel(idle_partitions(&connection, &ledger, Vec::new()).await?);
-    tokio::spawn(follow_modes(connection.clone(), ledger.clone(), modes));
+    let (sender, modes) = watch::channel(Modes::read(&connection, &ledger, Vec::new()).await?);
+    tokio::spawn(modes::follow(connection.clone(), ledger.clone(), sender));
     let (pools, selling, families, resting, immovable) = Default::default();
     let feeds = vec![Feed::NOW.into(); partitions.len()];
     let mut rebalancer = Rebalancer {
@@ -106,7 +107,7 @@ pub async fn run(args: Args) -> Result<()> {
         immovable,
         cursor: None,
         feeds,
-        idle,
+        modes,
     };
     // A failure of the first round is likely a mistake in the command. Later ones are outages.
     rebalancer.round().await?;
@@ -124,37 +125,12 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The partitions that sell nothing now: those that are solo, and those with a ledger that the gateway hasn't heard
-/// since it started. Of those that the status leaves out, the `presumed` count too.
-async fn idle_partitions(connection: &Connection, ledger: &str, mut presumed: Vec<String>) -> Result<Vec<String>> {
-    // A gateway that is cut off goes on answering `local` reads. This read takes the client to one that hears the ledger.
-    let any = ReadPool { partition: ledger.into(), ledger: ledger.into(), pool: "any".into(), counts: true };
-    let read = Request { wait_ms: Some(QUORUM_WAIT_MS), ..Operation::ReadPool(any).into() };
-    connection.read_as(ledger, read).await?;
-    let partitions = connection.operator(ledger).get::<Status>("/v1/status").await?.partitions;
-    presumed.retain(|name| partitions.iter().all(|one| one.name != *name));
-    let idle = partitions.into_iter().filter(|one| one.mode == Mode::Solo || !one.ready);
-    Ok(idle.map(|one| one.name).chain(presumed).collect())
-}
-
-/// Runs beside the rounds, because a status waits for missing validators.
-async fn follow_modes(connection: Connection, ledger: String, modes: watch::Sender<Vec<String>>) {
-    while !modes.is_closed() {
-        tokio::time::sleep(MODES_POLL_INTERVAL).await;
-        // An idle partition is emptied, so one that merely fails to report stays as it was.
-        let before = modes.borrow().clone();
-        match idle_partitions(&connection, &ledger, before).await {
-            Ok(idle) => _ = modes.send_replace(idle),
-            Err(error) => tracing::warn!("{error:#}"),
-        }
-    }
-}
-
 impl Rebalancer {
     async fn round(&mut self) -> Result<()> {
-        let idle = self.idle.borrow().clone();
+        let Modes { opened, idle, unused } = self.modes.borrow().clone();
+        self.take_on(opened);
         let mut names = self.next_page().await?;
-        names.extend(self.just_sold(&idle).await?);
+        names.extend(self.just_sold(&[&idle[..], &unused].concat()).await?);
         names.extend(std::mem::take(&mut self.selling));
         let names: Vec<String> = names.into_iter().collect();
         let mut wanted = BTreeMap::<Transfer, Vec<String>>::new();
@@ -188,10 +164,18 @@ impl Rebalancer {
         }
         // The move that has just emptied a partition may be what made it solo, so this is asked after the counts.
         if moves.iter().any(|planned| planned.to != self.ledger) {
-            let idle = idle_partitions(&self.connection, &self.ledger, self.partitions.clone()).await?;
+            let idle = Modes::read(&self.connection, &self.ledger, self.partitions.clone()).await?.idle;
             moves.retain(|planned| !idle.contains(&planned.to));
         }
         self.send(moves).await
+    }
+
+    /// Adds the partitions that have opened since the last round, unless the user has chosen some.
+    fn take_on(&mut self, mut opened: Vec<String>) {
+        let known = BTreeSet::from_iter(&self.partitions);
+        opened.retain(|name| self.args.partitions.is_empty() && !known.contains(name));
+        self.partitions.extend(opened);
+        self.feeds.resize(self.partitions.len(), Feed::NOW.into());
     }
 
     /// A pool that ran low before the feeds were followed is judged by its first bookings in the partition `at`.
@@ -255,8 +239,9 @@ impl Rebalancer {
                 continue;
             }
             let there = BTreeSet::from_iter(destination.iter().map(|counts| &counts.pool));
-            let was_there =
-                |pool: &String| there.contains(pool) || self.pools.get(pool).is_some_and(|seen| seen.stocked[to]);
+            let was_there = |pool: &String| {
+                there.contains(pool) || self.pools.get(pool).is_some_and(|seen| seen.stocked.get(to) == Some(&true))
+            };
             let goes = |c: &&PoolCounts| c.free > 0 && (!self.args.partitions.is_empty() || was_there(&c.pool));
             let pools = Vec::from_iter(source.iter().filter(goes).map(|counts| counts.pool.clone()));
             if pools.is_empty() {
@@ -346,13 +331,10 @@ impl Rebalancer {
         }
         let (now, count, named) = (Instant::now(), self.partitions.len(), !self.args.partitions.is_empty());
         for name in names {
-            let new = || Watched {
-                demands: vec![PoolDemand::default(); count],
-                stocked: vec![named; count],
-                read_at: now,
-                is_shared: false,
-            };
+            let new = || Watched { demands: Vec::new(), stocked: Vec::new(), read_at: now, is_shared: false };
             let Watched { demands, stocked, read_at, is_shared } = self.pools.entry(name.clone()).or_insert_with(new);
+            demands.resize(count, PoolDemand::default());
+            stocked.resize(count, named);
             *is_shared = pages.iter().any(|page| page.get(name).is_some_and(|(.., shared)| *shared));
             for (at, page) in pages.iter().enumerate() {
                 let (free, booked, _) = page.get(name).copied().unwrap_or_default();
@@ -378,6 +360,6 @@ impl Rebalancer {
                 }
             }
         };
-        send_moves(&self.connection, moves, report).await
+        ensure_none_barred(&send_moves(&self.connection, moves, report).await?)
     }
 }

@@ -87,7 +87,7 @@ impl Read {
             _ if is_awaited || (patient && self.follows()) => Progress::Wait(Read { is_fresh: true, ..self }),
             _ if self.lacks_contact => Progress::Answer(Answer::error(None, errors::behind())),
             (Ok(answer), &Subject::Pool { digest, .. }, Some(ledger)) => {
-                Progress::Untold((ledger, digest), answer.into())
+                Progress::Untold(self, (ledger, digest), answer.into())
             }
             (Ok(page), Subject::Other(_), Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
             (Ok(answer), ..) => {

@@ -210,6 +210,10 @@ impl Roster {
         let rules = context.replica.app().committed_rules().number();
         let lacks_rules = particulars.first().is_some_and(|said| said.newest_rules < rules);
         let answer = Answer { presence, particulars, lacks_rules, lead_ms, doubt_ms };
+        let is_vouched = Some(from) != context.shared.identity() && !answer.differs_from(0);
+        if let ([ledger], true, None) = (&*context.ledgers(), is_vouched, self.findings.clock_error_ms) {
+            context.shared.clocks.note(*ledger, context.wall_ms);
+        }
         if let Some(round) = round {
             round.idle.insert(from);
             round.answers.insert(from, answer.clone());
@@ -328,6 +332,9 @@ impl Roster {
             if let Some(lead_ms) = Verdict::new(set, &round.answers, leaders).lead_ms {
                 let is_wrong = lead_ms.unsigned_abs() > CLOCK_ERROR_MAX_MS;
                 self.findings.clock_error_ms = is_wrong.then_some(lead_ms.saturating_neg());
+                if is_wrong {
+                    context.shared.clocks.note(ledger, context.wall_ms.saturating_add_signed(lead_ms));
+                }
             }
         }
     }

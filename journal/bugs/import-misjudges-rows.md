@@ -1,0 +1,14 @@
+# An import misjudged rows
+
+**Found by** a model testing 0.4.0, and the last by a model testing the fixes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Units that were being pulled were called withdrawn. | After one calm status only a feed could excuse missing units, and pulls are in none. | The status counts transfers. A shared pool's units are gone only if a look between two equal counts misses them. |
+| A retired pool's row passed, or got useless advice. | Rows with rules were judged by their units alone. | Retired pools are set aside first. |
+| `14:00-18:00` was read as a time at the offset -18:00. | The time library takes offsets of up to 26 hours. | One parser for files and flags takes -12:00 to +14:00. A span that ends by noon still looks like an offset. |
+| A row stayed `not_allowed` after the partner was allowed. | Its key is a digest of its contents, and a refusal is final. | A repeated refusal is sent again under a new key. |
+
+**Tests.** `a_row_is_judged_by_its_pool_and_partner_as_they_are_now`, and a row in `tests/tables.rs`. Only the script covers the race with pulls.
+
+**Cost.** While transfers never pause, a shared pool's row that really lacks units is called pending.
