@@ -1,6 +1,6 @@
 # An import misjudged rows
 
-**Found by** a model testing 0.4.0, and the last by a model testing the fixes.
+**Found by** a model testing 0.4.0, and the last two by a model testing the fixes.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@
 | A retired pool's row passed, or got useless advice. | Rows with rules were judged by their units alone. | Retired pools are set aside first. |
 | `14:00-18:00` was read as a time at the offset -18:00. | The time library takes offsets of up to 26 hours. | One parser for files and flags takes -12:00 to +14:00. A span that ends by noon still looks like an offset. |
 | A row stayed `not_allowed` after the partner was allowed. | Its key is a digest of its contents, and a refusal is final. | A repeated refusal is sent again under a new key. |
+| A row that was refused as `not_allowed` had replaced its pool's rules. | Only its units were judged before the rules were sent. | The operator's status names the ledgers that aren't allowed, and such rows fail first. One that is refused as `too_many_partitions` still sets its rules. |
 
 **Tests.** `a_row_is_judged_by_its_pool_and_partner_as_they_are_now`, and a row in `tests/tables.rs`. Only the script covers the race with pulls.
 

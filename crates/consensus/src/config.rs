@@ -54,6 +54,8 @@ pub struct History {
     pub lineages: Lineages,
     /// The last bytes of [`crate::Replica::note_last_vote`], from a place that is never restored with the log.
     pub last_votes: Vec<u8>,
+    /// The key has been in some set of one of the partition's ledgers, which may be older than the tail.
+    pub has_joined: bool,
 }
 
 impl Default for History {
@@ -64,6 +66,7 @@ impl Default for History {
             checkpoint: Vec::new(),
             lineages: Lineages::default(),
             last_votes: Vec::new(),
+            has_joined: false,
         }
     }
 }

@@ -99,12 +99,19 @@ impl Membership {
     }
 
     /// Takes what a log has recorded, and the checkpoint beyond that. A handover that doesn't follow comes again from a peer.
-    pub fn restore(&mut self, survey: &Survey, checkpoint: &[Step]) {
+    pub fn restore(&mut self, survey: &Survey, History { checkpoint, has_joined, .. }: &History) {
         let mut sets = self.sets.clone();
         survey.steps.iter().for_each(|step| sets.trust(step.clone()));
         survey.handovers.iter().for_each(|handover| _ = sets.adopt(handover));
+        // Unless the log has forgotten sets, a key that is in none of them is a newcomer's.
+        let has_forgotten = |&ledger: &LedgerId| {
+            sets.in_memory(ledger).count()
+                < sets.latest(ledger).id.epoch.saturating_sub(sets.first(ledger).id.epoch) as usize
+        };
+        let may_have_served = *has_joined && sets.ledgers().iter().any(has_forgotten);
         sets.skip_to(checkpoint);
         *self = Membership::of(self.me, sets, survey.rivals.clone());
+        self.has_served |= may_have_served;
     }
 
     /// What a log must have so that its earlier records can go.

@@ -262,6 +262,9 @@ pub struct LedgerStatus {
     /// How many transfers its partitions here have sent to each other.
     #[serde(default)]
     pub transfers: u64,
+    /// The ledgers that it doesn't allow as partners. Only its validators and its operator's gateways know of any.
+    #[serde(default)]
+    pub disallowed: Vec<String>,
     /// The number of the rules that its base chain has taken up, or 0 if this node doesn't follow that.
     #[serde(default)]
     pub rules: u32,

@@ -138,6 +138,7 @@ fn open_replica<H: Hook>(
             checkpoint,
             lineages: launcher.shared.lineages.clone(),
             last_votes,
+            has_joined: network.ledgers_of(partition).iter().any(|&ledger| launcher.data.has_joined(ledger)),
             ..History::default()
         },
         network,

@@ -318,6 +318,7 @@ impl World {
             seeds: Vec::new(),
             // A short tail makes replicas use the store of handovers.
             history: History {
+                has_joined: false,
                 store: process.handovers[slot(partition)].clone(),
                 tail: 1,
                 checkpoint,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::release::{Total, ensure_none_barred, release, send_all};
-use super::target::{Connection, Key, Operator, Target};
+use super::target::{Connection, Key, Operator, Target, part_key};
 use crate::files::{self, PUBLIC};
 
 const RECORD_FORMAT: u32 = 1;
@@ -147,7 +147,7 @@ async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, jso
     let mut record =
         Record { format: RECORD_FORMAT, unfinished_key: Some(key.clone()), ledger, from, to, moved: vec![] };
     let key = path.map(|path| record.begin(path)).transpose()?.unwrap_or(key);
-    let page = |page: u32| Move { key: format!("{key}/{page}"), all: true, page: Some(page), ..route.clone() };
+    let page = |page: u32| Move { key: part_key(&key, '/', page), all: true, page: Some(page), ..route.clone() };
     let (mut pages, mut unsettled) = (0, false);
     let mut result = send_moves(connection, vec![page(0)], |outcome| {
         pages = pages.max(outcome.pages.unwrap_or(0));
@@ -186,7 +186,7 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
     let mut moves = Vec::new();
     for ((units, count), pools) in &pools_by_units {
         for pools in pools.chunks(POOLS_PER_CHUNK_MAX.min(limits::UNITS_PER_MOVE_MAX / count)) {
-            let (key, units) = (format!("{key}/{}", moves.len()), Some(UnitList::Ranges(units.clone())));
+            let (key, units) = (part_key(key, '/', moves.len()), Some(UnitList::Ranges(units.clone())));
             moves.push(Move { key, pools: pools.to_vec(), units, ..route.clone() });
         }
     }

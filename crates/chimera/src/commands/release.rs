@@ -12,7 +12,7 @@ use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
 use super::ending::Undone;
 use super::output::{UNSETTLED, counted, failure, print_json, show};
-use super::target::Connection;
+use super::target::{Connection, part_key};
 
 /// What several operations took together.
 #[derive(Default)]
@@ -109,7 +109,7 @@ fn split(whole: &Operation) -> Result<Vec<Operation>> {
     let part = |(number, chunk): (usize, &[String])| {
         let mut part = template.clone();
         let (own_key, own_pools, _) = parts_of(&mut part);
-        (*own_key, *own_pools) = (format!("{key}/{number}"), chunk.to_vec());
+        (*own_key, *own_pools) = (part_key(&key, '/', number), chunk.to_vec());
         part.validate().with_context(|| format!("in the pools from {:?} on", chunk[0]))?;
         Ok(part)
     };
@@ -120,7 +120,7 @@ fn split(whole: &Operation) -> Result<Vec<Operation>> {
 fn remainder(mut op: Operation, outcome: &Outcome, round: u32) -> Operation {
     let (key, pools, _) = parts_of(&mut op);
     let first_key = if round > 1 { key.rsplit_once('+').map_or(&key[..], |(first, _)| first) } else { &key[..] };
-    *key = format!("{first_key}+{round}");
+    *key = part_key(first_key, '+', round);
     let last = outcome.holds.last().and_then(|hold| pools.iter().position(|pool| nfc(pool) == hold.pool));
     pools.drain(..last.map_or(0, |last| last + 1));
     op
@@ -186,7 +186,7 @@ pub async fn release(
         if !may_have_more {
             break;
         }
-        *parts_of(&mut parts[0]).0 = format!("{key}+{round}");
+        *parts_of(&mut parts[0]).0 = part_key(&key, '+', round);
     }
     if let Some(refusal) = refusals.first().filter(|_| total.units == 0) {
         return show(refusal, json);
@@ -217,6 +217,19 @@ mod tests {
         assert!(total.report(&op, false).is_ok());
         total.add(&Outcome { unsettled: true, ..Outcome::default() });
         assert!(matches!(total.report(&op, false).unwrap_err().downcast_ref(), Some(Undone::Refused(_))));
+    }
+
+    #[test]
+    fn the_rounds_of_a_withdrawal_have_valid_keys_of_their_own_whatever_its_key() {
+        for key in ["short".into(), "k".repeat(62), "k".repeat(64)] {
+            let mut op = Operation::Withdraw(Withdraw { key: key.clone(), ..Withdraw::default() });
+            let keys = BTreeSet::from_iter((1..=12).map(|round| {
+                op = remainder(op.clone(), &Outcome::default(), round);
+                op.key().unwrap().to_owned()
+            }));
+            assert!(keys.len() == 12 && keys.iter().all(|key| key.len() <= 64), "{keys:?}");
+            assert_eq!(keys.contains(&format!("{key}+9")), key.len() <= 62);
+        }
     }
 
     #[test]

@@ -171,6 +171,9 @@ impl Import<'_> {
             rows.iter().copied().partition(|row| ruled.contains(&*row.pool) && existing.contains(&*row.pool));
         let was_withdrawn = |row: &StockRow| past.among(&row.pool, &row.units).is_some();
         let mut lacking = self.find_absent(ledger, early.iter().copied().map(whole).collect()).await;
+        if !lacking.is_empty() {
+            self.fail_disallowed(name, &mut lacking).await?;
+        }
         let new = lacking.extract_if(.., |(row, missing)| *missing == row.units && !was_withdrawn(row));
         others.extend(new.map(|(row, _)| row));
         others.sort_by_key(|row| (&row.pool, row.number));
@@ -196,6 +199,19 @@ impl Import<'_> {
         self.restock_parts(to_restock).await;
         for row in with_rules().filter(|row| existing.contains(&*row.pool)) {
             self.summary.failed.entry(row.number).and_modify(|why| *why += "; the pool has the file's rules now");
+        }
+        Ok(())
+    }
+
+    /// Fails the rows that the ledger would refuse since it doesn't allow a member of their partition.
+    async fn fail_disallowed(&mut self, ledger: &str, rows: &mut Lacking<'_>) -> Result<()> {
+        let (connection, network) = (self.connection, &self.connection.network);
+        let status = connection.status_at(connection.operator(ledger), |partition| partition == ledger).await?;
+        for partner in status.ledgers.into_iter().filter(|one| one.name == ledger).flat_map(|own| own.disallowed) {
+            let Some(id) = network.ledger_named(&partner) else { continue };
+            for (row, _) in rows.extract_if(.., |(row, _)| network.ledgers_of(row.partition).contains(&id)) {
+                self.fail(&[row], &anyhow!("{ledger} doesn't allow {partner} as a partner"));
+            }
         }
         Ok(())
     }

@@ -427,3 +427,12 @@ impl Operator {
 pub fn random_key() -> Result<String> {
     Ok(hex::encode(&chimera_node::random()?[..12]))
 }
+
+/// The key of one of the writes that a command sends under `key`. A digest stands for a key that leaves no room.
+pub fn part_key(key: &str, separator: char, number: impl std::fmt::Display) -> String {
+    let suffix = format!("{separator}{number}");
+    match key.len() + suffix.len() <= chimera_ops::limits::KEY_BYTES_MAX {
+        true => format!("{key}{suffix}"),
+        false => hex::encode(&chimera_types::Hash::of("chimera/5/part-key", key).0[..16]) + &suffix,
+    }
+}

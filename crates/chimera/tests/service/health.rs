@@ -175,3 +175,16 @@ fn a_partition_that_validators_have_yet_to_install_costs_no_ledger_its_quorum() 
         (status.contains("catching up with ferry+hotel") && !status.contains("no quorum")).then_some(())
     });
 }
+
+#[test]
+fn a_validator_that_has_left_a_ledger_is_not_stalled_by_its_next_change() {
+    let site = Site::up(&FOUR);
+    for change in ["a=0", "b=2"] {
+        site.run("hotel", &format!("validators set --ledger hotel {change}")).ok();
+    }
+    site.run("account", "book hotel:home").ok();
+    // A replica is called stalled after 10 s without progress.
+    std::thread::sleep(std::time::Duration::from_secs(16));
+    let status = site.run_at(site.api("a"), "account", "status --json").ok().json();
+    assert!(status["troubles"].as_array().unwrap().iter().all(|one| one["partition"] != "hotel"), "{status}");
+}

@@ -136,6 +136,9 @@ fn a_row_is_judged_by_its_pool_and_partner_as_they_are_now() {
     site.write("suite.csv", "ledger,pool,units,partition,shared\nhotel,suite,0-0,hotel+rail,true");
     site.run("hotel", "partners leave rail --ledger hotel").ok();
     site.run("hotel", "stock import suite.csv").fails_with("1 row failed");
+    site.write("more.csv", "ledger,pool,units,partition,shared\nhotel,home,100-101,hotel+rail,true");
+    site.run("hotel", "stock import more.csv").fails_with("hotel doesn't allow rail");
+    assert!(!site.run("hotel", "pool home --ledger hotel --partition hotel").ok().out.contains("shared"));
     site.run("hotel", "partners allow rail --ledger hotel").ok();
     assert!(site.run("hotel", "stock import suite.csv").ok().out.contains("1 loaded"));
     site.run("account", "book hotel:suite rail:seat").ok();

@@ -24,7 +24,7 @@ const RECORDS_PER_TURN_MAX: usize = 64;
 
 impl<D: Disk> Replaying<'_, D> {
     pub fn start(&mut self, survey: Survey) -> Result<(), OpenError> {
-        self.cx.members.restore(&survey, &self.cx.config.history.checkpoint);
+        self.cx.members.restore(&survey, &self.cx.config.history);
         let (standings, finding) = Standings::open(self.cx, &survey, self.voter);
         self.rejoin.standings = standings;
         self.outbox.mute(true);

@@ -219,6 +219,7 @@ impl<'a> Picture<'a> {
             opened: self.opened(set.id.ledger).map(|id| self.network.partition_name(id).into()).collect(),
             hidden: base.and_then(|base| retirement::hidden_sides(base, set)),
             transfers: channels.filter(|((ledger, _), _)| *ledger == set.id.ledger).map(|(_, end)| end.sent).sum(),
+            disallowed: base.iter().flat_map(|base| &base.disallowed).map(|&other| self.name(other)).collect(),
             testimony: self.testimony(set),
             last_partition: last_partitions.max().copied().unwrap_or_default(),
             rules: base.map_or(0, |base| base.rules.number()),

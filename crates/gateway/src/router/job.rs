@@ -60,6 +60,8 @@ pub struct Report {
     pub side_count: Option<u32>,
     /// Those of them that this process may follow, or that the operator has stocked for any account to book.
     pub sides: Vec<PartitionId>,
+    /// The ledgers that a base chain doesn't allow, as far as this process is told.
+    pub disallowed: Vec<LedgerId>,
     /// Empty without a roll call.
     pub reachable: Roll,
     pub particulars: Statements,

@@ -89,7 +89,12 @@ impl Router {
                 let attendance = self.shared.health.vitals_of(base).and_then(|vitals| vitals.findings.attendance);
                 attendance.is_some_and(|(_, counted)| counted.spare_weight < 0)
             }
-            _ => !ready.is_empty() && route.solo.load(Relaxed),
+            // An idle partition goes solo only at its next write.
+            _ => {
+                let is_silent =
+                    self.shared.health.vitals_of(partition).is_some_and(|own| own.findings.awaits_only_the_dark);
+                !ready.is_empty() && (route.solo.load(Relaxed) || is_silent)
+            }
         };
         !awaited.is_empty() && awaited.iter().all(is_dark)
     }

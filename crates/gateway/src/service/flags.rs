@@ -102,7 +102,8 @@ impl Flags {
 fn sample(context: &Context, is_fetching: bool) -> Sample {
     let (replica, ledgers, authority) = (&*context.replica, context.ledgers(), &context.shared.authority);
     // A faulty partner can sign a decision for a block that nobody has, so its word alone doesn't count.
-    let lacked = ledgers.iter().filter(|&&ledger| replica.lags(ledger));
+    // A validator that has left is told of later handovers, but is sent no blocks.
+    let lacked = ledgers.iter().filter(|&&ledger| replica.lags(ledger) && !replica.has_left());
     let partners = lacked.clone().filter(|&&ledger| authority.signers.get(&Some(ledger)).is_none()).count();
     let mut tips = ledgers.iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
     let is_apart = authority.is_gateway()

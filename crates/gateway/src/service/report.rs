@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_types::{CLOCK_TOLERANCE_MS, PartitionId};
+use chimera_types::{CLOCK_TOLERANCE_MS, LedgerId, PartitionId};
 use tokio::sync::oneshot;
 
 use super::roll::{Roster, is_unwatched};
@@ -94,6 +94,13 @@ impl Reporter {
     }
 }
 
+fn disallowed(context: &Context) -> Vec<LedgerId> {
+    let [own] = *context.ledgers() else { return Vec::new() };
+    let pairs =
+        context.network.ledger_ids().filter_map(|other| PartitionId::opened(&[own.min(other), own.max(other)], 0));
+    pairs.filter_map(|pair| context.replica.app().disallowed(pair)).collect()
+}
+
 fn named_sides(context: &Context) -> Vec<PartitionId> {
     let [ledger] = *context.ledgers() else { return Vec::new() };
     let app = context.replica.app();
@@ -131,6 +138,7 @@ fn report(
         last_partitions: context.ledgers().iter().map(last_of).collect(),
         side_count: (route.is_ready(None) && !context.is_shut_out).then(|| context.view().side_count()),
         sides: named_sides(context),
+        disallowed: disallowed(context),
         reachable,
         particulars,
     }

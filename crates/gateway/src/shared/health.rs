@@ -30,6 +30,8 @@ pub struct Findings {
     pub attendance: Option<(LedgerId, Attendance)>,
     /// That ledger's leader has vouched for no quorum for seconds, and none has answered the roll call.
     pub is_out_of_reach: bool,
+    /// In a shared partition: no quorum answers of any ledger that a gateway has yet to catch up with.
+    pub awaits_only_the_dark: bool,
     /// It should hear from other validators, since it is no quorum alone.
     pub needs_others: bool,
     /// Validators admit none of this gateway's keys.

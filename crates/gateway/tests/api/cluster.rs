@@ -171,6 +171,15 @@ impl Cluster {
 
     pub fn start_validator_in(&mut self, name: &str, only: Option<&str>) {
         let node = chimera_node::Config { partitions: only.map(|partition| vec![partition.into()]), ..self.node(name) };
+        self.start_node(name, node);
+    }
+
+    pub fn start_validator_of(&mut self, name: &str, ledgers: &[&str]) {
+        let ledgers = ledgers.iter().map(|&ledger| ledger.into()).collect();
+        self.start_node(name, chimera_node::Config { ledgers, ..self.node(name) });
+    }
+
+    fn start_node(&mut self, name: &str, node: chimera_node::Config) {
         let server = Server::validator(&ValidatorConfig { node, api: self.api() }).unwrap();
         self.servers.insert(name.into(), server);
     }

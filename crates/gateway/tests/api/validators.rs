@@ -203,3 +203,38 @@ fn a_local_read_passes_with_a_handovers_token_only_once_the_new_set_answers() {
     let silent = settle(&cluster, "gateway", &with(absent, json!({"force": true})));
     assert_eq!((silent.epoch, read(&silent, 300)), (Some(2), json!("behind")));
 }
+
+#[test]
+fn a_validator_that_left_a_ledger_many_sets_ago_gets_ready_again() {
+    let mut cluster = Cluster::start();
+    cluster.stop("r");
+    cluster.start_validator_of("r", &["hotel", "rail"]);
+    let card = cluster.network.ledger(1).set.validators.last().unwrap().card.clone();
+    let comes_and_goes = [json!({"name": "r", "weight": 1, "card": card}), json!({"name": "r", "weight": 0})];
+    let later = (0..40).map(|turn| json!({"name": "s0", "weight": 2 - turn % 2}));
+    for (validator, epoch) in comes_and_goes.into_iter().chain(later).zip(1..) {
+        cluster.commit(HOTEL, &with(change(&epoch.to_string(), validator), json!({"force": true})));
+        if epoch == 1 {
+            eventually("it has joined", || cluster.post("r", ACCOUNT, &read_rooms("hotel")).status == Status::Ok);
+        }
+    }
+    for _ in 0..2 {
+        cluster.stop("r");
+        cluster.start_validator_of("r", &["hotel", "rail"]);
+        cluster.await_ready("r");
+    }
+}
+
+#[test]
+fn an_operators_gateway_gets_ready_while_an_idle_partitions_partner_is_dark() {
+    let mut cluster = Cluster::start_apart();
+    cluster.stock("0-9");
+    // A partition that is still at work would go solo.
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.stop("r");
+    cluster.start_gateway("hotels", |config| {
+        config.account_key = None;
+        config.operator_keys.remove("rail");
+    });
+    cluster.await_ready("hotels");
+}

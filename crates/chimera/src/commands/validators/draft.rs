@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::{How, repeats};
 use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
-use crate::commands::target::{Connection, Operator, Target};
+use crate::commands::target::{Connection, Operator, Target, part_key};
 use crate::margins::{self, Pair};
 
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(15);
@@ -287,7 +287,7 @@ fn steps(mut last: SetValidators) -> Vec<SetValidators> {
     let mut groups: Vec<_> = carded.chunks(CARDS_MAX).map(<[_]>::to_vec).collect();
     last.validators.extend(groups.pop().unwrap_or_default());
     let step = |(validators, number)| {
-        let (key, ledger) = (format!("{}/{number}", last.key), last.ledger.clone());
+        let (key, ledger) = (part_key(&last.key, '/', number), last.ledger.clone());
         SetValidators { key, ledger, validators, force: last.force, ..SetValidators::default() }
     };
     let earlier: Vec<_> = groups.into_iter().zip(0..).map(step).collect();

@@ -99,6 +99,15 @@ fn watches(ledger: LedgerId, context: &Context) -> bool {
         && (context.shared.authority.is_gateway() || context.shared.identity().is_some_and(is_member))
 }
 
+/// Whether a gateway's readiness waits here for a partner whose base chain it doesn't follow, and so doesn't watch.
+fn is_awaited(context: &Context) -> bool {
+    let (Context { shared, network, replica, .. }, ledgers) = (context, context.ledgers());
+    let is_unheard = |&ledger: &LedgerId| !replica.has_started(ledger) && !shared.runs(network.base_chain(ledger));
+    (shared.authority.is_gateway() && network.began_with(context.partition))
+        && ledgers.iter().any(is_unheard)
+        && ledgers.iter().any(|&ledger| replica.has_started(ledger))
+}
+
 /// A dormant shared partition needs no watch, as long as a base chain shows whether this process is in touch.
 pub(super) fn is_unwatched(context: &Context) -> bool {
     context.replica.is_dormant()
@@ -323,6 +332,10 @@ impl Roster {
     }
 
     fn conclude(&mut self, round: &Round, roll: &Roll, context: &Context) {
+        let answers =
+            |ledger| context.replica.sets().latest(ledger).is_quorum(|v| round.answers.contains_key(&v.card.identity));
+        self.findings.awaits_only_the_dark = is_awaited(context)
+            && context.ledgers().iter().all(|&ledger| context.replica.has_started(ledger) || !answers(ledger));
         for (&ledger, leaders) in round.leaders.iter().filter(|(ledger, _)| watches(**ledger, context)) {
             let set = context.replica.sets().latest(ledger);
             self.findings.attendance =
@@ -345,7 +358,8 @@ impl Roster {
         let (now_ms, me, watches) = (context.now_ms, context.shared.identity(), watches(ledger, context));
         self.heard.retain(|_, answer| now_ms < answer.presence.sent_ms + 3 * WATCH_INTERVAL_MS / 2);
         if !watches {
-            self.findings = Findings::default();
+            let awaits_only_the_dark = self.findings.awaits_only_the_dark && is_awaited(context);
+            self.findings = Findings { awaits_only_the_dark, ..Findings::default() };
             if !context.shared.authority.is_gateway() {
                 return;
             }
@@ -382,7 +396,8 @@ impl Roster {
         let gap = Duration::from_millis(DOUBTFUL_ROLL_GAP_MS);
         let gap = if context.shared.authority.is_gateway() { gap } else { context.replica.slowed(gap) };
         let last_roll_ms = self.round.as_ref().map(|round| round.begun_ms);
-        if watches && self.doubts.is_roll_due(now_ms, last_roll_ms, gap.as_millis() as u64) {
+        let seeks_the_dark = is_awaited(context) && last_roll_ms.is_none_or(|ms| now_ms >= ms + DOUBTFUL_ROLL_GAP_MS);
+        if seeks_the_dark || (watches && self.doubts.is_roll_due(now_ms, last_roll_ms, gap.as_millis() as u64)) {
             self.roll(context);
         }
     }
