@@ -17,7 +17,8 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has no reachable quorum. `chimera status` names the missing validators."
       - alert: ChimeraPartitionSolo
-        expr: min by (partition) (chimera_status_solo) == 1
+        # One process is enough, since others may not run that partition. One that is cut off may have missed the merge.
+        expr: max by (partition) (chimera_status_solo unless on (instance) chimera_status_trouble{kind="cut_off"} == 1) == 1
         for: 30s
         labels: { severity: page }
         annotations:

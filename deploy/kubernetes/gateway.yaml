@@ -1,12 +1,12 @@
-# Losing a gateway loses nothing, so each pod has a new key of its own and an empty disk.
+# Each pod has a key and a disk of its own. The disk outlives the pod, since it is evidence for a ledger's recovery.
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: chimera-gateway
 spec:
   replicas: 2
-  strategy:
-    rollingUpdate: { maxUnavailable: 0, maxSurge: 1 }
+  serviceName: chimera-gateway
+  podManagementPolicy: Parallel
   selector:
     matchLabels: { app: chimera-gateway }
   template:
@@ -65,8 +65,12 @@ spec:
         - name: secrets
           # The mode is 0440.
           secret: { secretName: chimera-gateway, defaultMode: 288 }
-        - name: data
-          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOncePod]
+        resources:
+          requests: { storage: 100Gi }
 ---
 # Tokens travel in the clear here, so put a proxy that ends TLS before any client outside the cluster.
 apiVersion: v1

@@ -89,6 +89,7 @@ fn each_fault_raises_its_alert_and_health_raises_none() {
         });
     }
 
+    let unaware = scrape(&site, "b", "chimera_status_solo", |solo| solo == 0.0);
     std::fs::write(site.trouble("b", "fast-clock"), "").unwrap();
     raises(&site, "b", "chimera_status_trouble{kind=\"wrong_clock\"", |has| has == 1.0, "NodeUnfit");
     site.kill("b");
@@ -99,6 +100,9 @@ fn each_fault_raises_its_alert_and_health_raises_none() {
     raises(&site, GATEWAY, "chimera_status_spare_weight", |spare| spare < 0.0, "LedgerWithoutQuorum");
     site.run("hotel", "move --ledger hotel --from hotel+rail --count 1 room").ok();
     raises(&site, "h", "chimera_status_solo", |solo| solo == 1.0, "PartitionSolo");
+    // A process that doesn't see the outage, since it is cut off or runs other partitions, must not hide it.
+    let both = unaware.into_iter().chain(scrape(&site, "h", "chimera_status_solo", |solo| solo == 1.0)).collect();
+    assert_raises(&site, &[(&both, 12)], "PartitionSolo");
 
     site.run("hotel", "account remove marketplace --ledger hotel").ok();
     raises(&site, GATEWAY, "chimera_status_trouble{kind=\"not_admitted\"", |has| has == 1.0, "NodeNeedsAttention");

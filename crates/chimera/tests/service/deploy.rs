@@ -259,6 +259,16 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
     }
 }
 
+/// A recovery begins by stopping these, and their disks are its evidence.
+#[test]
+fn the_disks_of_gateways_and_archives_outlive_their_pods() {
+    for role in ["gateway", "archive"] {
+        let manifest = deployed(&format!("kubernetes/{role}.yaml"));
+        assert!(manifest.contains("{ name: data, mountPath: /var/lib/chimera }"), "{role}");
+        assert!(manifest.contains("volumeClaimTemplates:\n    - metadata: { name: data }"), "{role}");
+    }
+}
+
 #[test]
 fn files_that_were_saved_on_windows_set_a_network_up() {
     let home = tempfile::tempdir().unwrap();
