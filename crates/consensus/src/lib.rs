@@ -50,6 +50,7 @@ mod followers;
 mod gossip;
 mod herald;
 mod leaps;
+mod lineage_gaps;
 mod lines;
 mod lobby;
 mod lookout;

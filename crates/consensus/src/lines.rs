@@ -28,7 +28,7 @@ pub(crate) fn differs(sets: &Sets, set: SetId, line: Hash) -> bool {
 /// its handovers and blocks for the ledgers' own, since their signatures are real.
 pub(crate) fn harmless_part(message: Message) -> Option<Message> {
     match message {
-        Message::Handovers(_) | Message::Steps { .. } | Message::Line { .. } => None,
+        Message::Handovers(_) | Message::Steps { .. } | Message::Line { .. } | Message::Ancestors { .. } => None,
         _ if disclosure::tells_of_blocks(&message) => disclosure::up_to(&message, 0),
         _ => Some(message),
     }

@@ -49,13 +49,18 @@ pub(crate) struct Membership {
 }
 
 pub(crate) fn page(sets: &Sets, after: &[SetId], count: usize) -> Vec<Step> {
+    fitting(sets.following(after).take(count))
+}
+
+/// The first of these, as far as one message holds them.
+pub(crate) fn fitting(steps: impl Iterator<Item = Step>) -> Vec<Step> {
     let mut bytes = 0;
     let fits = |step: &Step| {
         let room = bytes < HANDOVER_BYTES_FULL;
         bytes += borsh::object_length(step).unwrap_or(HANDOVER_BYTES_FULL);
         room
     };
-    sets.following(after).take(count).take_while(fits).collect()
+    steps.take_while(fits).collect()
 }
 
 pub(crate) fn place(sets: &Sets, ids: &[SetId]) -> Arc<Placement> {

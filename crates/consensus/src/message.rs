@@ -152,6 +152,14 @@ pub enum Message {
     SubmitAfter(Entry, Vec<Transit>),
     /// The same, where those transfers also admit its author. The sender can't know who leads yet, so all validators get it.
     SubmitAhead(Entry, Vec<Transit>),
+    /// Asks for the handovers of a member's base chain after this set.
+    FetchLineage(SetId),
+    /// Asks for that chain's steps from this set's down to the member's opening.
+    FetchAncestors(SetId),
+    Ancestors {
+        steps: Vec<Step>,
+        opening: Arc<Handover>,
+    },
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

@@ -12,6 +12,7 @@ use chimera_types::{Committee, Handover, Identity, LedgerId, Quorum, SetId, Shar
 
 use crate::Message;
 use crate::context::Context;
+use crate::lineage_gaps::Pursuit;
 use crate::membership;
 use crate::outbox::Outbox;
 use crate::placement::Placement;
@@ -32,6 +33,7 @@ pub(crate) struct Openings {
     askers: BTreeMap<(Identity, LedgerId), SetId>,
     attempts: u32,
     next_at: Duration,
+    pursuit: Pursuit,
 }
 
 fn unsigned(cx: &Context) -> impl Iterator<Item = &Arc<Handover>> {
@@ -56,13 +58,14 @@ impl Openings {
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Duration> {
-        are_incomplete(cx).then_some(self.next_at)
+        are_incomplete(cx).then_some(self.next_at).into_iter().chain(self.pursuit.deadline()).min()
     }
 
     /// Repeats this validator's votes, and asks the validators of each member that is still dark.
     pub fn on_tick(&mut self, cx: &Context, outbox: &mut Outbox, patience: Duration) {
         self.askers.retain(|&(asker, _), known| !answer(cx, outbox, asker, *known));
-        if self.deadline(cx).is_none_or(|at| cx.now.monotonic < at) {
+        self.pursuit.on_tick(cx, outbox, patience);
+        if !are_incomplete(cx) || cx.now.monotonic < self.next_at {
             return;
         }
         let (network, attempt) = (&cx.config.network, self.attempts as usize);
@@ -213,9 +216,15 @@ pub(crate) fn follow_lineage(
         *may_ask = is_known || (cx.members.can_afford_in(&base, handover) && lineages.adopt(network, handover).is_ok());
         return true;
     }
-    let is_ahead = handover.is_opening() && !base.has_reached(handover.set.id);
-    if is_ahead && std::mem::take(may_ask) {
-        outbox.send([from], Message::FetchOpening(base.latest(ledger).id));
+    let question = match base.has_reached(handover.set.id) {
+        _ if !handover.is_opening() => None,
+        false => Some(Message::FetchOpening(base.latest(ledger).id)),
+        true if cx.sets().opening(ledger).is_some() => None,
+        true => lineages.next_toward(network, handover.set.id).map(|(next, _)| Message::FetchAncestors(next)),
+    };
+    let Some(question) = question else { return false };
+    if std::mem::take(may_ask) {
+        outbox.send([from], question);
     }
-    is_ahead
+    true
 }

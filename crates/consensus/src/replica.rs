@@ -28,6 +28,7 @@ use crate::extracts::Extracts;
 use crate::facts::facts;
 use crate::followers::Followers;
 use crate::gossip::{Gossip, Subscriptions};
+use crate::lineage_gaps;
 use crate::mempool::{Mempool, Refusal};
 use crate::offers::Offers;
 use crate::openings::Openings;
@@ -123,13 +124,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.openings.keep_if_early(&self.cx, from, &message);
         let is_seated = !is_known && self.lobby.keep(from, &message, self.cx.now.monotonic);
         match message {
-            Message::Handovers(handovers) => {
-                let lacked_a_side = self.cx.members.lacks_a_side();
-                deciding!(self).on_handovers(from, &handovers);
-                if lacked_a_side && !self.cx.members.lacks_a_side() {
-                    self.take_early_messages();
-                }
-            }
+            Message::Handovers(handovers) => self.on_handovers(from, &handovers),
+            Message::FetchLineage(known) => lineage_gaps::send_later(&self.cx, &mut self.outbox, from, known),
+            Message::FetchAncestors(start) => lineage_gaps::send_earlier(&self.cx, &mut self.outbox, from, start),
+            Message::Ancestors { steps, opening } => self.on_ancestors(from, &steps, opening),
             Message::OpeningVote(vote) => self.on_opening_vote(from, &vote),
             Message::FetchOpening(known) => self.openings.on_fetch(&self.cx, &mut self.outbox, from, known),
             Message::RollCall(bytes) => self.outbox.emit(Output::RollCall { from, bytes }),

@@ -10,7 +10,7 @@ use chimera_store::Store;
 use chimera_types::{Height, LedgerId, Network, PartitionId, SetId, Sets};
 
 use crate::data_dir::{self, ADDITIONS, DataDir};
-use crate::handover_store::{epochs_in, read_in};
+use crate::handover_store::{epochs_in, file_of, read_in};
 use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
 use crate::sides::BIRTHS;
@@ -130,9 +130,9 @@ fn copy_running(
 fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[LedgerId]) -> Result<Option<String>> {
     let store = data_dir::store_in(copy, network, partition);
     let Audit { gaps, pieces, anchors } = Audit::of(&mut Store::open_read_only(&store)?)?;
-    let found = |what| Ok(Some(format!("{what} of {} is damaged or missing", network.partition_name(partition))));
+    let found = |what| format!("{what} of {} is damaged or missing", network.partition_name(partition));
     if gaps > 0 || pieces > 0 {
-        return found(if gaps > 0 { "a part of the log" } else { "a piece of the snapshot" });
+        return Ok(Some(found(if gaps > 0 { "a part of the log" } else { "a piece of the snapshot" })));
     }
     let handovers = data_dir::handovers_in(copy, network, partition);
     for &ledger in network.ledgers_of(partition) {
@@ -147,7 +147,9 @@ fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[Le
         };
         for epoch in needed {
             if read_in(&handovers, SetId { ledger, epoch })?.is_none() {
-                return found("a handover");
+                // A start notices a missing file, but only the scrub a damaged one.
+                let file = file_of(handovers.strip_prefix(copy)?, SetId { ledger, epoch });
+                return Ok(Some(format!("{} (remove {})", found("a handover"), file.display())));
             }
         }
     }

@@ -85,7 +85,7 @@ fn numbered<T: std::str::FromStr + Ord>(folder: &Path) -> Result<Vec<(T, PathBuf
     Ok(found)
 }
 
-fn file_of(root: &Path, id: SetId) -> PathBuf {
+pub(crate) fn file_of(root: &Path, id: SetId) -> PathBuf {
     root.join(format!("{}/{}/{}", id.ledger, id.epoch / FILES_PER_FOLDER, id.epoch))
 }
 

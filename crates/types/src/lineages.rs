@@ -3,14 +3,16 @@
 //! An epoch has the same set in every partition. So a side that opens in some epoch needs no history of its own: whoever
 //! has followed the ledger's base chain that far knows who must sign its opening.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{Handover, HandoverStore, LedgerId, Network, ProofError, SetId, Sets, Step, ValidatorSet};
+use crate::{Handover, HandoverStore, Hash, LedgerId, Network, ProofError, SetId, Sets, Step, ValidatorSet};
 
 /// Of each ledger whose handovers are in a store.
 const IN_MEMORY_MAX: usize = 4;
+/// A partition keeps its own opening's set, so these only spare others a question.
+const PAST_SETS_MAX: usize = 64;
 
 /// Clones share what they learn.
 #[derive(Debug, Clone, Default)]
@@ -20,6 +22,15 @@ pub struct Lineages {
     store: Option<Arc<dyn HandoverStore>>,
     /// Each ledger's last step in the store, when that was opened.
     newest: Arc<[Step]>,
+    past: Arc<Mutex<Past>>,
+}
+
+/// What hashes have shown of the sets before a checkpoint. They don't cover a step's signatures, so the steps aren't kept.
+#[derive(Debug, Default)]
+struct Past {
+    lines: BTreeMap<SetId, Hash>,
+    /// The last that were reached, oldest first.
+    sets: VecDeque<Arc<ValidatorSet>>,
 }
 
 impl Lineages {
@@ -53,7 +64,37 @@ impl Lineages {
     }
 
     pub fn get(&self, network: &Arc<Network>, id: SetId) -> Option<Arc<ValidatorSet>> {
-        self.of(network, id.ledger).get(id)
+        let recalled = || self.past().sets.iter().find(|set| set.id == id).cloned();
+        self.of(network, id.ledger).get(id).or_else(recalled)
+    }
+
+    fn past(&self) -> MutexGuard<'_, Past> {
+        self.past.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// If `goal` is an earlier set that is unknown: the next step on the way down to it, and the line that this must have.
+    pub fn next_toward(&self, network: &Arc<Network>, goal: SetId) -> Option<(SetId, Hash)> {
+        let base = self.of(network, goal.ledger);
+        let latest = Some(base.latest(goal.ledger).id).filter(|&id| goal < id && self.get(network, goal).is_none())?;
+        let nearest = self.past().lines.range(goal..latest).next().map(|(&id, &line)| (id, line));
+        nearest.or_else(|| Some(base.step(latest)?.toward(goal.epoch)))
+    }
+
+    /// Follows these steps down toward an earlier set. Returns whether they have led any nearer.
+    pub fn recall(&self, network: &Arc<Network>, goal: SetId, steps: &[Step]) -> bool {
+        let (mut next, mut is_nearer) = (self.next_toward(network, goal), false);
+        let mut past = self.past();
+        for step in steps {
+            if next.is_some_and(|(id, line)| id == step.id() && line == step.line()) {
+                (next, is_nearer) = ((step.id() > goal).then(|| step.toward(goal.epoch)), true);
+                past.lines.extend(next);
+                past.sets.extend(next.is_none().then(|| step.handover.set.clone()));
+            }
+        }
+        if past.sets.len() > PAST_SETS_MAX {
+            past.sets.pop_front();
+        }
+        is_nearer
     }
 
     /// Takes the sets of a base chain, unless later ones are known. Those of any other partition are ignored.

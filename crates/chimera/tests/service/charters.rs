@@ -280,3 +280,14 @@ fn an_operators_command_does_not_overlook_a_partner_whose_charter_it_lacks() {
     let ran = site.run("hotel", "bookings --ledger hotel home");
     assert!(ran.out.contains("cruise") || (ran.code == 1 && ran.err.contains("ferry")), "{ran:?}");
 }
+
+#[test]
+fn an_operators_gateway_serves_each_step_of_a_partners_base_chain() {
+    let site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "first").ok();
+    crate::handovers::reweigh(&site, 1);
+    site.write("../account.token", site.read("../ferry.token"));
+    let path = "/v1/sets/step?partition=hotel&ledger=hotel&epoch=1";
+    eventually("the step", || site.get(FERRYS, path).filter(|answer| answer.0 == 200));
+}

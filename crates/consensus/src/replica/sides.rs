@@ -1,6 +1,8 @@
 //! The inputs that begin the sides of an opened partition.
 
-use chimera_types::{Application, Disk, Identity, SetId, Vote};
+use std::sync::Arc;
+
+use chimera_types::{Application, Disk, Handover, Identity, SetId, Step, Vote};
 
 use super::Replica;
 use crate::steps::deciding::deciding;
@@ -38,6 +40,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.take_early_messages();
         }
         true
+    }
+
+    pub(super) fn on_handovers(&mut self, from: Identity, handovers: &[Arc<Handover>]) {
+        let lacked_a_side = self.cx.members.lacks_a_side();
+        deciding!(self).on_handovers(from, handovers);
+        if lacked_a_side && !self.cx.members.lacks_a_side() {
+            self.take_early_messages();
+        }
+    }
+
+    /// The opening can now be checked, or else it brings the next question.
+    pub(super) fn on_ancestors(&mut self, from: Identity, steps: &[Step], opening: Arc<Handover>) {
+        let (config, goal) = (&self.cx.config, opening.set.id);
+        let is_awaited = self.cx.ledgers().contains(&goal.ledger) && self.cx.sets().opening(goal.ledger).is_none();
+        if config.partition.is_opened() && is_awaited && config.history.lineages.recall(&config.network, goal, steps) {
+            self.on_handovers(from, &[opening]);
+        }
     }
 
     pub(super) fn on_opening_vote(&mut self, from: Identity, vote: &Vote) {

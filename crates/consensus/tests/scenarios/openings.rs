@@ -264,3 +264,41 @@ fn an_opening_is_signed_despite_a_bad_share_and_lost_messages() {
     assert!(!cluster.replica(4).sets().opening(A).unwrap().is_unsigned_opening());
     assert!(cluster.load(200, |_, _| {}) <= 160);
 }
+
+#[test]
+fn a_gateway_that_follows_no_base_chain_learns_its_later_handovers_from_either_ledger() {
+    for dark in [0..0, 4..8] {
+        let mut cluster = opened();
+        cluster.load(100, |_, _| {});
+        let next = hand_over(&cluster, B, 4..8, 0..8);
+        cluster.losing = Some(|_, message| matches!(message, Message::FetchLineage(_)));
+        cluster.submit(Command::NextSet(next.clone()));
+        cluster.run(2_000);
+        assert_eq!(*cluster.replica(GATEWAY).sets().latest(B), next);
+        dark.for_each(|index| cluster.kill(index));
+        cluster.losing = None;
+        cluster.run(10_000);
+        assert_eq!(cluster.lineages[GATEWAY].latest(&cluster.network, B), next);
+    }
+}
+
+#[test]
+fn a_gateway_whose_checkpoint_is_later_than_an_opening_follows_the_hashes_back_to_it() {
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    let first = hand_over(&cluster, B, 4..8, 0..8);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    begin(&mut cluster, (B, 1), 4..8, Standing::Ready);
+    cluster.run(2_000);
+    (0..300).for_each(|_| _ = hand_over(&cluster, B, 4..8, 0..8));
+    let (network, base) = (cluster.network.clone(), cluster.lineages[4].of(&cluster.network, B));
+    let late = Lineages::with_store(Arc::new(MemoryHandovers::default()), base.tail(1));
+
+    let (next, _) = late.next_toward(&network, first.id).unwrap();
+    let forged = Step { before: Hash::ZERO, ..base.step(next).unwrap() };
+    assert!(!late.recall(&network, first.id, &[forged, base.step(first.id).unwrap()]));
+
+    (cluster.lineages[GATEWAY], cluster.disks[GATEWAY]) = (late, new_disk());
+    cluster.start(GATEWAY);
+    cluster.run(2_000);
+    assert_eq!(*cluster.replica(GATEWAY).sets().first(B), first);
+}

@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use chimera_node::Handovers;
 use chimera_ops::{Directory, ErrorCode, OpError, Outcome, SetHistory};
-use chimera_types::{Approver, Checkpoint, Horizon, Network, PartitionId, SetId, Step};
+use chimera_types::{Approver, Checkpoint, Horizon, Network, PartitionId, SetId, Sets, Step};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
@@ -53,6 +53,14 @@ fn listed(api: &Api) -> Vec<PartitionId> {
     api.router.running().into_iter().filter(|partition| !partition.is_opened()).collect()
 }
 
+/// An operator's gateway doesn't follow its partners' base chains, but learns their handovers in shared partitions.
+fn partners_sets(api: &Api, partition: PartitionId) -> Option<Arc<Sets>> {
+    let (network, node) = (api.shared.network(), api.shared.node().filter(|node| !node.runs(partition))?);
+    let [ledger] = *network.ledgers_of(partition) else { return None };
+    let is_partner = node.running().iter().any(|&shared| shared.is_opened() && network.may_have(shared, ledger));
+    is_partner.then(|| node.lineages().of(&network, ledger))
+}
+
 /// Runs `read` on a partition's handovers, where it may block.
 async fn read<T: Send + 'static>(
     api: &Api,
@@ -96,12 +104,7 @@ pub async fn get_sets(
     let mut history = SetHistory::default();
     for partition in only.map_or_else(|| listed(&api), |partition| vec![partition]) {
         let after = after.clone();
-        // An operator's gateway doesn't follow its partners' base chains, but learns their handovers in shared partitions.
-        if let (&[ledger], Some(node)) = (&*network.ledgers_of(partition), api.shared.node())
-            && !node.runs(partition)
-            && node.running().iter().any(|&shared| shared.is_opened() && network.may_have(shared, ledger))
-        {
-            let sets = node.lineages().of(&network, ledger);
+        if let Some(sets) = partners_sets(&api, partition) {
             let mut steps = sets.following(&after.unwrap_or_else(|| sets.first_ids())).map(|step| step.handover);
             let page = steps.by_ref().take(PAGE_HANDOVERS_MAX).collect();
             history.partitions.insert(network.partition_name(partition).into(), page);
@@ -145,6 +148,9 @@ pub async fn get_step(
     let ledger = network.ledger_named(&ledger).filter(|ledger| network.ledgers_of(partition).contains(ledger));
     let id =
         SetId { ledger: ledger.ok_or_else(|| OpError::invalid("ledger", "the partition has no such ledger"))?, epoch };
+    if let Some(sets) = partners_sets(&api, partition) {
+        return Ok(Json(sets.step(id).ok_or_else(errors::behind)?));
+    }
     let steps = read(&api, partition, move |handovers| handovers.after(&[id.previous()], 1, usize::MAX)).await?;
     let step = steps.into_iter().find(|step| step.id() == id);
     Ok(Json(step.ok_or_else(|| OpError::invalid("epoch", "this node knows of no handover to that epoch"))?))
