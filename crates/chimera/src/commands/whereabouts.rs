@@ -24,7 +24,8 @@ pub async fn stands_elsewhere(connection: &Connection, named: &str, booking: &st
 
 /// The only partition in which a booking was made under this key, or else one that has refused it.
 pub async fn home_of(connection: &Connection, booking: &str) -> Result<String> {
-    let (found, _) = find(connection, booking).await.context("give --partition, since the booking wasn't found")?;
+    let (found, unread) =
+        find(connection, booking).await.context("give --partition, since the booking wasn't found")?;
     let made = Vec::from_iter(
         found.iter().filter(|one| one.details.state != BookingState::Refused).map(|one| &*one.partition),
     );
@@ -34,7 +35,16 @@ pub async fn home_of(connection: &Connection, booking: &str) -> Result<String> {
         Some(_) if made.len() > 1 => {
             bail!("give --partition, since each of {} has a booking {name}", printable(&made.join(", ")))
         }
-        Some(first) => connection.partition(&first.partition),
+        Some(first) => {
+            let home = connection.partition(&first.partition)?;
+            if !unread.is_empty() {
+                eprintln!(
+                    "This takes {name} in {home}. Another may have the same key, since {}.",
+                    cannot_read(&unread)
+                );
+            }
+            Ok(home)
+        }
     }
 }
 
