@@ -102,7 +102,7 @@ impl Client {
             }
             let mut pause = retry.after(&result, self.config.patience, Instant::now());
             pause.take_if(|pause| !retry.can_afford(&self.budget, &request.op, &result, *pause));
-            if attached.has_claims && retry.is_out_of_reach(&result, gateways, pause.is_none()) {
+            if retry.is_out_of_reach(attached, &result, gateways, pause.is_none()) {
                 self.config.read_tokens.drop_claims(&mut request, std::mem::take(&mut attached));
                 (json, retry_after) = (encode(&request).into(), None);
                 pause = retry.restart(self.config.patience, Instant::now());

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use chimera_ops::{ErrorCode, Operation, Outcome, Request, Status};
 
+use crate::tokens::Attached;
 use crate::turn::error_code;
 use crate::{Error, lock};
 
@@ -86,9 +87,20 @@ impl Retry {
     }
 
     /// Whether no gateway reaches the read's tokens: each has been asked, or there is no time to ask more.
-    pub fn is_out_of_reach(&self, last: &Result<Outcome, Error>, gateways: usize, is_over: bool) -> bool {
+    /// A read of all partitions loses nothing by doing without them, so one partition's failure is enough.
+    pub fn is_out_of_reach(
+        &self,
+        attached: Attached,
+        last: &Result<Outcome, Error>,
+        gateways: usize,
+        is_over: bool,
+    ) -> bool {
+        if attached.spans_partitions {
+            use ErrorCode::{Behind, PartitionUnavailable, Unauthorized};
+            return matches!(error_code(last), Some(Behind | PartitionUnavailable | Unauthorized));
+        }
         let has_failed = last.as_ref().ok().is_none_or(is_turned_away);
-        self.was_behind && has_failed && (is_over || self.attempts as usize >= gateways)
+        attached.has_claims && self.was_behind && has_failed && (is_over || self.attempts as usize >= gateways)
     }
 
     /// Gives a read that has changed its patience anew. Returns the pause before its next attempt, if any.

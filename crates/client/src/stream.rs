@@ -370,7 +370,7 @@ impl<T> Stream<T> {
         let Flight { call, retry, sent, attached, drops_claims, .. } = &mut flight;
         let mut pause = retry.after(&result, self.patience, done);
         pause.take_if(|pause| !retry.can_afford(&self.client.budget, &call.request.op, &result, *pause));
-        if attached.has_claims && !*drops_claims && retry.is_out_of_reach(&result, gateways, pause.is_none()) {
+        if !*drops_claims && retry.is_out_of_reach(*attached, &result, gateways, pause.is_none()) {
             self.client.config.read_tokens.drop_claims(&mut call.request.clone(), *attached);
             (pause, *drops_claims) = (retry.restart(self.patience, done), true);
         }

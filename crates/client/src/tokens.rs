@@ -6,10 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use chimera_ops::limits::AFTER_MAX;
-use chimera_ops::{After, Consistency, Cuts, OpKind, Outcome, Place, Request, Token};
+use chimera_ops::{After, Consistency, Cuts, Feed, OpKind, Operation, Outcome, Place, Request, Token};
 use chimera_types::{Height, LISTED_MAX, LedgerId, Network, PartitionId};
 
 use crate::lock;
@@ -41,6 +43,8 @@ impl Chain {
 pub(crate) struct Attached {
     count: usize,
     pub has_claims: bool,
+    /// They are for a read of all partitions, which the trouble of any one would fail.
+    pub spans_partitions: bool,
 }
 
 /// A place without its height. Each recovery begins a new version of a chain, whose heights say nothing of the last one's.
@@ -52,11 +56,13 @@ pub struct ReadTokens {
     networks: boxcar::Vec<Arc<Network>>,
     /// A token that was handed over may name partitions that aren't known yet.
     seen: Mutex<Chains>,
+    /// Tokens have failed a read of all partitions. The next does without, since a client may make only one attempt at each.
+    was_hindered: AtomicBool,
 }
 
 impl ReadTokens {
     pub fn new(network: Arc<Network>) -> ReadTokens {
-        ReadTokens { networks: boxcar::vec![network], seen: Mutex::default() }
+        ReadTokens { networks: boxcar::vec![network], seen: Mutex::default(), was_hindered: false.into() }
     }
 
     /// Takes in a network that may have grown.
@@ -118,8 +124,8 @@ impl ReadTokens {
             let kept = Place { height: proven.min(place.height), ..place };
             self.raise(seen, kept, true, &[kept]);
             self.raise(seen, place, false, &[place]);
-            self.separate(seen, keys_of(place.partition..=place.partition));
         }
+        self.separate(seen);
     }
 
     /// The token is written anew from its `places`, so that no gateway chooses the text that others are sent.
@@ -138,9 +144,9 @@ impl ReadTokens {
         }
     }
 
-    /// Has each token name only its own place, since others may have been dropped.
-    fn separate(&self, seen: &mut Chains, keys: RangeInclusive<Key>) {
-        for (&(partition, ledger, cuts), chain) in seen.range_mut(keys) {
+    /// Has each token name only its own place, since the others, which may be in any partition, may have been dropped.
+    fn separate(&self, seen: &mut Chains) {
+        for (&(partition, ledger, cuts), chain) in seen {
             for (height, token) in chain.proven.iter_mut().chain(&mut chain.claimed) {
                 *token = Token::new(self.network(), [Place { partition, ledger, height: *height, cuts }]);
             }
@@ -175,10 +181,15 @@ impl ReadTokens {
 
     /// Adds tokens as they were received, so that a history shows where each came from.
     ///
-    /// A linearizable read needs none: it includes everything that was answered before it began.
+    /// A linearizable read needs none: it includes everything that was answered before it began. Nor does a
+    /// followed feed of all partitions, whose cursor keeps it from going back or skipping a change.
     pub(crate) fn attach(&self, request: &mut Request) -> Attached {
         let mut attached = Attached::default();
-        if request.consistency != Some(Consistency::Local) {
+        let spans_partitions = request.op.spans_partitions();
+        let follows = |feed: &Feed| spans_partitions && feed.follow && feed.cursor.as_deref() != Some(Feed::NOW);
+        if request.consistency != Some(Consistency::Local)
+            || matches!(&request.op, Operation::Feed(feed) if follows(feed))
+        {
             return attached;
         }
         let (seen, mut tokens) = (lock(&self.seen), Vec::new());
@@ -191,14 +202,14 @@ impl ReadTokens {
                 attached.has_claims |= chain.open_claim().is_some();
             }
         }
-        if request.after.len() + tokens.len() > AFTER_MAX {
-            if request.op.spans_partitions() {
-                request.consistency = Some(Consistency::Latest);
-                return Attached::default();
-            }
+        let are_too_many = request.after.len() + tokens.len() > AFTER_MAX;
+        if spans_partitions && (are_too_many || self.was_hindered.swap(false, Relaxed)) {
+            request.consistency = Some(Consistency::Latest);
+            return Attached::default();
+        } else if are_too_many {
             self.condense(request);
         }
-        attached.count = tokens.len();
+        (attached.count, attached.spans_partitions) = (tokens.len(), spans_partitions && !tokens.is_empty());
         request.after.extend(tokens);
         attached
     }
@@ -229,15 +240,20 @@ impl ReadTokens {
         request.after.extend(highest.into_values().map(|(_, certificate)| certificate));
     }
 
-    /// Forgets the claims in a read's partition, and gives the read the tokens that remain.
+    /// Forgets the claims in a read's partition, and gives the read the tokens that remain. A read of all partitions forgets
+    /// none and becomes `latest`, which includes as much of each partition that answers, and names the others.
     pub(crate) fn drop_claims(&self, request: &mut Request, attached: Attached) {
-        let mut seen = lock(&self.seen);
-        for keys in self.partitions_for(request, &seen).into_iter().map(|one| keys_of(one..=one)) {
-            seen.range_mut(keys.clone()).for_each(|(_, chain)| chain.claimed = None);
-            self.separate(&mut seen, keys);
-        }
-        drop(seen);
         request.after.truncate(request.after.len() - attached.count);
+        if attached.spans_partitions {
+            request.consistency = Some(Consistency::Latest);
+            return self.was_hindered.store(true, Relaxed);
+        }
+        let mut seen = lock(&self.seen);
+        for partition in self.partitions_for(request, &seen) {
+            seen.range_mut(keys_of(partition..=partition)).for_each(|(_, chain)| chain.claimed = None);
+        }
+        self.separate(&mut seen);
+        drop(seen);
         self.attach(request);
     }
 }

@@ -61,7 +61,8 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
                 print!("{}", changes.chain(page.moves.iter().flatten().map(describe_move)).collect::<String>());
             }
         }
-        (feed.cursor, first_token) = (page.next, first_token.or(page.token));
+        // A feed of all partitions would fail with any one that it cites, and its cursor suffices.
+        (feed.cursor, first_token) = (page.next, first_token.or(page.token).filter(|_| !feed.partition.is_empty()));
         let is_news = std::mem::replace(&mut unread, page.passed_over) != unread;
         if follow && is_news && !unread.is_empty() {
             eprintln!("Note: some changes may come late, since {}.", cannot_read(&unread));

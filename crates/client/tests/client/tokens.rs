@@ -130,3 +130,47 @@ async fn a_token_with_hundreds_of_places_is_understood_and_no_read_carries_them_
     }
     assert_eq!(gateway.received()[1].after, [After::Token(token_at(300))]);
 }
+
+fn local_lookup() -> Request {
+    Request {
+        op: Operation::ReadBooking(ReadBooking { booking: "k".into(), ..ReadBooking::default() }),
+        ..local_read()
+    }
+}
+
+#[tokio::test]
+async fn a_read_of_all_partitions_that_its_tokens_hinder_becomes_latest_and_forgets_none() {
+    for (streamed, code) in BOTH_WAYS.into_iter().zip([ErrorCode::Behind, ErrorCode::Unauthorized]) {
+        let gateway = Gateway::start(move |request| match request.op.spans_partitions() && !request.after.is_empty() {
+            true => Some(error(code)),
+            false => Some(Outcome {
+                token: Some(token_at(50)).filter(|_| !request.op.spans_partitions()),
+                ..honest(request)?
+            }),
+        })
+        .await;
+        let config = Config { patience: std::time::Duration::from_secs(5), ..once(&gateway.url) };
+        for read in [local_read(), local_lookup(), local_read()] {
+            assert_eq!(send(&config, streamed, read).await.unwrap().status, Status::Ok);
+        }
+        let received = gateway.received();
+        assert_eq!(received[2].consistency, Some(Consistency::Latest));
+        assert_eq!(received[3].after, [After::Token(token_at(50))]);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_block_is_not_cited_again_through_another_partitions_token() {
+    let both = token_at(40).and(Place::new(chimera_types::PartitionId::MIN, None, 7));
+    let recovered = Gateway::start(move |request| {
+        Some(match request.places(&FORGE.network).unwrap().iter().any(|place| place.height == 40) {
+            true => Outcome { token: Some(token_after(1, 30)), ..error(ErrorCode::CursorPruned) },
+            false => Outcome { token: Some(both.clone()).filter(|_| request.after.is_empty()), ..honest(request)? },
+        })
+    })
+    .await;
+    let config = once(&recovered.url);
+    for status in [Status::Ok, Status::Error, Status::Ok] {
+        assert_eq!(send(&config, false, local_lookup()).await.unwrap().status, status);
+    }
+}
