@@ -1,6 +1,8 @@
 //! Combinations that nobody has set up, on a network whose genesis has only base chains.
 
 mod common;
+#[path = "openings/reads.rs"]
+mod reads;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -57,10 +59,14 @@ fn send(net: &Net, gateway: &GatewayEntry, token: &str, request: Value) -> Value
 
 /// The gateway's first answer to an operator, which no client repeats.
 fn post(net: &Net, (gateway, ledger): (usize, &str), request: &Value) -> Option<Value> {
-    let (manifest, body, mut answer) = (net.manifest(), request.to_string(), String::new());
-    let mut socket = TcpStream::connect(manifest.gateways[gateway].url.trim_start_matches("http://")).ok()?;
-    let headers =
-        format!("Authorization: Bearer {}\r\nContent-Length: {}", manifest.operator_tokens[ledger], body.len());
+    let manifest = net.manifest();
+    post_to(&manifest.gateways[gateway].url, &manifest.operator_tokens[ledger], request)
+}
+
+fn post_to(url: &str, token: &str, request: &Value) -> Option<Value> {
+    let (body, mut answer) = (request.to_string(), String::new());
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).ok()?;
+    let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
     write!(socket, "POST /v1/ops HTTP/1.0\r\n{headers}\r\n\r\n{body}").ok()?;
     socket.read_to_string(&mut answer).ok()?;
     serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()

@@ -43,8 +43,7 @@ pub fn unreadable() -> OpError {
 }
 
 pub fn lacks_addition() -> OpError {
-    let message =
-        "the ledger has a partition that this node doesn't know; install the directory here, or ask another node";
+    let message = "the ledger has a partition that this node doesn't know; install the directory or charter here, or ask another node";
     OpError::new(ErrorCode::PartitionUnavailable, message)
 }
 

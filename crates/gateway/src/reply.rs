@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use chimera_inventory::Receipts;
@@ -114,6 +114,14 @@ pub struct Mailbox {
     unsent_bytes: AtomicUsize,
     closed: AtomicBool,
     broken: AtomicBool,
+    /// The answer of which this one takes a part.
+    whole: Weak<Gathering>,
+}
+
+/// An answer that is being put together. Its parts count among the client's unread answers until this is dropped.
+pub struct Gathering {
+    client: Arc<Mailbox>,
+    bytes: AtomicUsize,
 }
 
 /// The duty to answer one request, once.
@@ -184,8 +192,12 @@ impl From<Outcome> for Answer {
 
 impl Mailbox {
     pub fn new(holder: &Arc<Holder>) -> Arc<Mailbox> {
+        Mailbox::within(holder, Weak::new())
+    }
+
+    fn within(holder: &Arc<Holder>, whole: Weak<Gathering>) -> Arc<Mailbox> {
         let (letters, arrived, unsent_bytes, closed, broken) = Default::default();
-        Arc::new(Mailbox { letters, arrived, posted: holder.hold(0), unsent_bytes, closed, broken })
+        Arc::new(Mailbox { letters, arrived, posted: holder.hold(0), unsent_bytes, closed, broken, whole })
     }
 
     /// Waits until there may be letters.
@@ -222,7 +234,35 @@ impl Mailbox {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.is_closed() || self.posted.bytes() + self.unsent_bytes.load(Relaxed) > BACKLOG_BYTES_MAX
+        // As with any read, only the other answers can keep it from being made.
+        let of_others = |whole: Arc<Gathering>| whole.client.backlog().saturating_sub(whole.bytes.load(Relaxed));
+        self.is_closed() || self.whole.upgrade().map_or_else(|| self.backlog(), of_others) > BACKLOG_BYTES_MAX
+    }
+
+    fn backlog(&self) -> usize {
+        self.posted.bytes() + self.unsent_bytes.load(Relaxed)
+    }
+
+    fn charge(&self, bytes: usize) {
+        let Some(whole) = self.whole.upgrade() else { return self.posted.add(bytes) };
+        whole.bytes.fetch_add(bytes, Relaxed);
+        whole.client.posted.add(bytes);
+    }
+}
+
+impl Gathering {
+    pub fn new(client: &Arc<Mailbox>) -> Arc<Gathering> {
+        Arc::new(Gathering { client: client.clone(), bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn mailbox_for_part(self: &Arc<Self>) -> Arc<Mailbox> {
+        Mailbox::within(&Arc::default(), Arc::downgrade(self))
+    }
+}
+
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        self.client.posted.free(*self.bytes.get_mut());
     }
 }
 
@@ -242,7 +282,7 @@ impl Outbox {
         if mailbox.is_closed() {
             return;
         }
-        mailbox.posted.add(answer.estimated_bytes());
+        mailbox.charge(answer.estimated_bytes());
         let mut letters = mailbox.letters.lock();
         letters.push(Letter { label, answer });
         // Whoever posted an earlier letter wakes the mailbox for this one too.
@@ -263,6 +303,19 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn the_parts_of_an_answer_hold_back_the_clients_other_reads_until_they_are_dropped() {
+        let client = Mailbox::new(&Arc::default());
+        let [first, second] = [(); 2].map(|()| Gathering::new(&client));
+        let label = Label { line: 0, class: Class::Read, received: Instant::now() };
+        let large = Outcome { free: Some(Tally::Units(vec![0; BACKLOG_BYTES_MAX / 4])), ..Outcome::default() };
+        Outbox::default().post(Reply { mailbox: first.mailbox_for_part(), label }, large.into());
+        let mailboxes = [client, first.mailbox_for_part(), second.mailbox_for_part()];
+        assert_eq!(mailboxes.each_ref().map(|mailbox| mailbox.is_congested()), [true, false, true]);
+        drop(first);
+        assert_eq!(mailboxes.each_ref().map(|mailbox| mailbox.is_congested()), [false; 3]);
+    }
 
     #[test]
     fn a_client_does_not_wait_for_a_request_that_was_cut_short() {

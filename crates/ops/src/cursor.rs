@@ -202,6 +202,12 @@ impl Search {
     }
 }
 
+/// A partition, a position in its records, and a [count](ListBookings::partition_count), which 0.4.0 left out.
+fn list_position(text: &str) -> Option<(PartitionId, u64, usize)> {
+    let mut parts = text.splitn(3, '.');
+    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next().unwrap_or("0").parse().ok()?))
+}
+
 impl ListBookings {
     /// A position names its partition itself.
     fn scope(&self, network: &Network) -> CursorScope {
@@ -223,24 +229,29 @@ impl ListBookings {
     pub fn start(&self, network: &Network) -> Result<(PartitionId, u64), OpError> {
         let (partitions, ledger) = (self.partitions(network)?, crate::ledger_named(network, "ledger", &self.ledger)?);
         let Some(cursor) = self.scope(network).position(self.cursor.as_deref())? else { return Ok((partitions[0], 0)) };
-        let parsed = cursor.split_once('.').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
+        let parsed = list_position(cursor).map(|(partition, at, _)| (partition, at));
         let is_opened = |id: PartitionId| id.is_opened() && network.knows(id) && network.may_have(id, ledger);
         let known = parsed.filter(|&(id, _)| partitions.contains(&id) || (self.partition.is_none() && is_opened(id)));
         known.ok_or_else(|| OpError::invalid("cursor", "must be an earlier page's `next`"))
     }
 
+    /// How many of the ledger's partitions the nodes that gave the earlier pages knew of.
+    pub fn partition_count(&self) -> usize {
+        self.cursor.as_deref().map(position).and_then(list_position).map_or(0, |(.., count)| count)
+    }
+
     /// The cursor that goes on at this position of the partition, or with none, in the next partition. `opened` is the
-    /// ledger's next opened one, and those come after the listed ones.
+    /// ledger's next opened one, and those come after the listed ones. This node knows of `count` in all.
     pub fn cursor_after(
         &self,
         network: &Network,
         partition: PartitionId,
         next: Option<u64>,
-        opened: Option<PartitionId>,
+        (opened, count): (Option<PartitionId>, usize),
     ) -> Option<String> {
         let opened = opened.filter(|_| self.partition.is_none());
         let following = || self.partitions(network).ok()?.into_iter().chain(opened).find(|&id| id > partition);
         let (partition, at) = next.map(|next| (partition, next)).or_else(|| Some((following()?, 0)))?;
-        Some(self.scope(network).cursor(format_args!("{partition}.{at}")))
+        Some(self.scope(network).cursor(format_args!("{partition}.{at}.{count}")))
     }
 }

@@ -79,6 +79,19 @@ fn cruise(site: &Site, key: &str) -> Ran {
 }
 
 #[test]
+fn a_gateway_that_lacks_a_charter_denies_no_booking_with_that_ledger() {
+    let mut site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "cruise").ok();
+    site.add_gateway("second");
+    ["r", "second"].iter().for_each(|name| site.start(name));
+    site.await_ready("second");
+    site.write("find.json", json!({"op": "read_booking", "booking": "cruise"}).to_string());
+    let answer = site.run_at(site.api("second"), "account", "send find.json --timeout 1").json();
+    assert!(answer["status"] == "error" && answer["passed_over"].to_string().contains("(unknown)"), "{answer}");
+}
+
+#[test]
 fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
     let mut site = site_with_a_ferry();
     site.run_as("market", "book ferry:deck").ok();

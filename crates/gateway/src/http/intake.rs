@@ -14,9 +14,8 @@ use super::caller::Caller;
 use super::tokens::Roles;
 use super::vetting::{Checks, vet};
 use crate::batcher::Write;
-use crate::budget::Holder;
 use crate::errors::{self, unauthorized};
-use crate::queries::{Query, READ_WORK, Read};
+use crate::queries::{Query, Read};
 use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
@@ -28,7 +27,6 @@ use chimera_admission::{BULKY_WORK_MIN, Client, Door, Gate, Glance, Rank};
 pub struct Intake<'a> {
     api: &'a Api,
     client: Client,
-    holder: &'a Arc<Holder>,
     shared: &'a Shared,
     router: &'a Arc<Router>,
     network: Arc<Network>,
@@ -59,11 +57,10 @@ impl<'a> Intake<'a> {
     pub fn new(api: &'a Api, caller: &'a Caller, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
         let network = api.shared.network();
         scratch.full.clear();
-        let Caller { ref roles, ref holder, client, .. } = *caller;
+        let Caller { ref roles, client, .. } = *caller;
         Intake {
             api,
             client,
-            holder,
             shared: &api.shared,
             router: &api.router,
             network,
@@ -296,10 +293,8 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
-    fn span(&self, request: Request, (items, bytes): (u32, u64), reply: Reply) -> Result<(), OpError> {
-        let permit = self.api.spanning.reads.admit(self.client, READ_WORK * u64::from(items), bytes);
-        let caller = (self.client, self.holder.clone(), permit.ok_or_else(errors::overloaded)?);
-        spanning::begin(request, self.router, caller, reply)
+    fn span(&self, request: Request, size: (u32, u64), reply: Reply) -> Result<(), OpError> {
+        spanning::begin(request, size, self.router, (&self.api.spanning.reads, self.client), reply)
     }
 
     fn ledger(&self, name: Option<&str>) -> Result<Option<LedgerId>, OpError> {

@@ -98,9 +98,19 @@ impl PullTask {
     pub(super) fn check_consent(&mut self, ledger: LedgerId, context: &mut Context) {
         if context.view().refuses_account() {
             self.end = Some(Progress::TurnAway);
-        } else if context.replica.app().disallowed(self.home).is_some() && self.is_up_to_date(ledger, context) {
+        } else if self.lacks_consent(ledger, context) && self.is_up_to_date(ledger, context) {
             self.fail_to_open(ledger, Reason::NotAllowed, context);
         }
+    }
+
+    pub(super) fn lacks_consent(&self, ledger: LedgerId, context: &Context) -> bool {
+        context.replica.app().disallowed(self.home).is_some() && !self.is_introduced_by(ledger, context)
+    }
+
+    /// Whether a ledger has told the write's partition of the account, if it had to. Only the partition can then refuse the
+    /// write. The other members may have done so too, unknown to a gateway that is catching up.
+    pub(super) fn is_introduced_by(&self, ledger: LedgerId, context: &Context) -> bool {
+        !self.home.is_opened() || context.shared.sides.has(ledger, Known::Account, self.home)
     }
 
     pub(super) fn fail_to_open(&mut self, ledger: LedgerId, reason: Reason, context: &Context) {

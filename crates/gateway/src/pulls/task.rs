@@ -15,7 +15,7 @@ use super::gains::{Gains, Watch};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use super::strangers::is_opening;
 use crate::batcher::{Pulling, Write};
-use crate::shared::{Closure, Known};
+use crate::shared::Closure;
 use crate::view::Context;
 
 /// The first rounds follow each other at once. Later ones are apart by a share of the time so far.
@@ -232,7 +232,7 @@ impl PullTask {
         for ledger in ledgers {
             let is_served = |&source: &PartitionId| {
                 source.is_opened()
-                    && (is_operator || knows_account(source, context))
+                    && (is_operator || context.shared.sides.strangers(source).is_empty())
                     && !context.shared.health.is_turned_away_from(source)
             };
             let opened = Vec::from_iter(peers(ledger).iter().copied().filter(is_served).map(|source| (source, ledger)));
@@ -345,7 +345,7 @@ impl PullTask {
             _ if now >= self.until => false,
             Step::Count(.., ref ticket) => ticket.get().is_some_and(|heard| !is_committed(heard.height)),
             Step::AwaitOpening => is_opening(context),
-            Step::CheckConsent(ledger) => app.disallowed(self.home).is_some() && !self.is_up_to_date(ledger, context),
+            Step::CheckConsent(ledger) => self.lacks_consent(ledger, context) && !self.is_up_to_date(ledger, context),
             Step::Confirm(ledger, height) => !(is_committed(height) && self.is_up_to_date(ledger, context)),
             Step::Await(Transit { ledger, from, to, count }) => from != to && app.received_so_far(ledger, from) < count,
             Step::AwaitDecided(Transit { ledger, from, count, .. }) => app.channel(ledger, from).received < count,
@@ -462,7 +462,7 @@ impl PullTask {
             Err(reason @ Reason::TooManyPartitions) => self.fail_to_open(ledger, reason, context),
             Err(Reason::AccountSuspended) if self.write.operator.is_some() => {}
             Err(reason @ (Reason::AccountSuspended | Reason::NotAllowed))
-                if self.write.operator.is_none() && !knows_account(self.home, context) =>
+                if self.write.operator.is_none() && !self.is_introduced_by(ledger, context) =>
             {
                 self.fail_to_open(ledger, reason, context)
             }
@@ -482,12 +482,6 @@ pub(super) fn holders<'a>(
     context: &Context,
 ) -> BTreeSet<PartitionId> {
     pools.flat_map(|pool| context.replica.app().holders(ledger, pool)).collect()
-}
-
-/// Whether all of a partition's base chains have told it of the gateway's account, if they had to.
-fn knows_account(partition: PartitionId, context: &Context) -> bool {
-    let knows = |&ledger: &LedgerId| context.shared.sides.has(ledger, Known::Account, partition);
-    partition.members().is_none_or(|members| members.iter().all(knows))
 }
 
 fn can_pull(senders: &Senders, ledger: LedgerId, context: &Context) -> bool {

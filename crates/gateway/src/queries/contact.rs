@@ -8,7 +8,7 @@ use chimera_types::LedgerId;
 use crate::shared::SILENCE_MAX;
 use crate::view::Context;
 
-const PROBE_INTERVAL_MS: u64 = 2_000;
+pub const PROBE_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub struct Contact {

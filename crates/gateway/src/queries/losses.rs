@@ -48,6 +48,11 @@ impl Cited {
         Cited { named: places.len(), certified: certified.into() }
     }
 
+    pub fn add_tokens(&mut self, places: &[Place], all: &mut Places) {
+        all.insert_from_slice(0, places);
+        self.named += places.len();
+    }
+
     /// The places that name recoveries which the replica doesn't know of.
     pub fn unknown<'a>(&self, all: &'a [Place], view: ReadView) -> impl Iterator<Item = &'a Place> {
         all[..self.named]

@@ -14,11 +14,12 @@ use chimera_ops::{Assurance, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::contact::Contact;
+pub use self::contact::PROBE_INTERVAL_MS;
 use self::deadline::Deadline;
 pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
-pub use self::read::{Progress, Read, SharedPools, Subject};
+pub use self::read::{Progress, Read, SharedPools, Subject, may_be_of};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};

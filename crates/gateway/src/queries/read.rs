@@ -2,11 +2,12 @@
 
 mod access;
 mod answers;
+mod listing;
 mod stranger;
 mod unopened;
 mod untold;
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use chimera_inventory::{Audience, Moment, View};
 use chimera_ops::wire::PoolDigest;
@@ -16,6 +17,7 @@ use chimera_ops::{
 };
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
+pub use self::listing::may_be_of;
 use super::delivery::Delivery;
 use super::losses::Cited;
 use crate::errors;
@@ -28,8 +30,8 @@ pub struct Read {
     subject: Subject,
     /// The partition that it reads. Until that has opened, it goes to a base chain.
     pub home: PartitionId,
-    /// It waits for the base chains to tell `home` of the account.
-    awaits_introduction: bool,
+    /// Since when it has waited for the base chains to tell `home` of the account.
+    awaits_introduction: Option<Instant>,
     /// The side that it reads, or `None` for the bookings.
     pub side: Option<LedgerId>,
     /// A ledger that reads its bookings. Its own word will do while it has decided no joint block, since there are none.
@@ -48,6 +50,8 @@ pub struct Read {
     /// Those of the certificates in `after`, until their places are known.
     deliveries: Vec<Delivery>,
     cited: Cited,
+    /// See [`listing::cited`].
+    listed: Box<[PartitionId]>,
     /// For an account in an opened partition: the read that takes over if it is a [stranger], and in that, where this one ended.
     /// For a read of pools: the one with the tokens for [untold] pools.
     on_base_chain: Option<Box<Read>>,
@@ -145,6 +149,7 @@ impl Read {
             }
             _ => None,
         };
+        let listed = listing::cited(&op, network, places);
         let subject = match op {
             Operation::ReadPool(read) => Subject::Pool { digest: PoolDigest::of(&read.pool), counts: read.counts },
             op => Subject::Other(Box::new(op)),
@@ -154,6 +159,7 @@ impl Read {
             consistency,
             assurance,
             on_base_chain,
+            listed,
             ..Read::of(subject, network, (partition, side), (&after, places))
         }
     }
@@ -177,7 +183,7 @@ impl Read {
         Read {
             subject,
             home: partition,
-            awaits_introduction: false,
+            awaits_introduction: None,
             side,
             lister,
             is_part: false,
@@ -189,6 +195,7 @@ impl Read {
             after,
             deliveries,
             cited,
+            listed: Box::default(),
             on_base_chain: None,
             origin: None,
             begun_ms,
@@ -198,6 +205,11 @@ impl Read {
             lacks_contact: false,
             orders,
         }
+    }
+
+    /// These are places of its own partition.
+    pub fn add_tokens(&mut self, places: &[Place]) {
+        self.cited.add_tokens(places, &mut self.after);
     }
 
     pub fn needs_barrier(&self) -> bool {
@@ -280,6 +292,15 @@ impl Read {
         }
         if self.would_omit_a_partition(view) {
             return Progress::Answer(Answer::error(None, errors::lacks_addition()));
+        }
+        if self.lists_unheard_of_partition(view) {
+            // Only the base chain's progress can change that.
+            let is_base = view.ledgers().len() == 1;
+            return if is_base {
+                Progress::Wait(self)
+            } else {
+                Progress::Answer(Answer::error(None, errors::behind()))
+            };
         }
         let horizon = self.undecided.map(|undecided| undecided.horizon);
         let look = |state: View| (state, self.look(state, state.at(self.begun_ms), view));
@@ -412,9 +433,8 @@ impl Read {
 
     /// A list goes through the partitions of this process's directory, unless it names one.
     fn would_omit_a_partition(&self, view: ReadView) -> bool {
-        let of_all = self.op().filter(|op| matches!(op, Operation::ListBookings(list) if list.partition.is_none()));
-        of_all.and_then(|op| operator(op, view)).is_some_and(|ledger| view.lacks_partition_of(ledger))
-            || (self.is_part && view.lacks_addition())
+        let of_all = self.op().and_then(|op| listing::of_all(op, view.network));
+        of_all.is_some_and(|(_, ledger)| view.lacks_partition_of(ledger)) || (self.is_part && view.lacks_addition())
     }
 
     /// The pool that it reads, if only the base chain can know that.

@@ -4,13 +4,14 @@ use chimera_ops::Author;
 use chimera_types::PartitionId;
 
 use crate::router::Router;
-use crate::shared::Known;
+use crate::shared::{Base, Known};
 use crate::view::Context;
 
 #[derive(Default)]
 pub(super) struct Herald {
     /// That of the sides when they were last shown, and the count of the ledgers that were known.
     version: Option<(u64, usize)>,
+    base: Base,
 }
 
 impl Herald {
@@ -19,16 +20,20 @@ impl Herald {
         let [ledger] = *context.ledgers() else { return };
         let (app, shared) = (context.replica.app(), context.shared);
         let version = Some((app.introductions_version(), context.network.ledgers().len()));
-        if shared.node().is_none() || std::mem::replace(&mut self.version, version) == version {
+        let has_heard_of = |account: &String| app.admissions().has_heard_of(ledger, account);
+        let knows_account = self.base.knows_account || shared.authority.account.as_ref().is_some_and(has_heard_of);
+        let is_left = context.replica.has_left();
+        let shown = (self.version, self.base.knows_account, self.base.is_left);
+        if shared.node().is_none() || shown == (version, knows_account, is_left) {
             return;
         }
-        let note = |known, partitions: Vec<PartitionId>| {
-            let is_news = |&partition: &_| {
-                !shared.sides.has(ledger, known, partition)
-                    && context.network.knows(partition)
-                    && app.agrees_on(partition, context.network)
-            };
-            for partition in partitions.into_iter().filter(is_news) {
+        (self.version, self.base) = (version, Base { knows_account, is_left, ..Base::default() });
+        let mut note = |known, partitions: Vec<PartitionId>| {
+            for partition in partitions.into_iter().filter(|&partition| !shared.sides.has(ledger, known, partition)) {
+                if !(context.network.knows(partition) && app.agrees_on(partition, context.network)) {
+                    self.base.unreadable.insert((known, partition));
+                    continue;
+                }
                 router.follow(partition);
                 [Known::Side, known].into_iter().for_each(|known| shared.sides.note(ledger, known, partition));
                 if known == Known::Account {
@@ -40,5 +45,6 @@ impl Herald {
         if let Some(account) = &shared.authority.account {
             note(Known::Account, app.known_in(&Author::Account(account.clone())));
         }
+        shared.sides.note_base(ledger, self.base.clone());
     }
 }

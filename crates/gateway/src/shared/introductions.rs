@@ -27,7 +27,10 @@ struct Desk {
 struct Asked {
     first: Instant,
     last: Instant,
-    refusal: Option<Reason>,
+    /// The latest, with the time of the request that got it.
+    refusal: Option<(Instant, Reason)>,
+    /// A read has begun since the last request, which was refused.
+    is_outdated: bool,
 }
 
 impl Introductions {
@@ -39,10 +42,12 @@ impl Introductions {
             desk.asked.retain(|_, asked| now < asked.last + INTRODUCTION_MAX);
         }
         let earlier = desk.asked.get(&partition);
-        let is_due = earlier.map_or(desk.asked.len() < ASKED_MAX, |asked| now >= asked.last + INTRODUCTION_MAX);
+        let is_due = earlier
+            .map_or(desk.asked.len() < ASKED_MAX, |asked| asked.is_outdated || now >= asked.last + INTRODUCTION_MAX);
         if is_due {
             let first = earlier.map_or(now, |asked| asked.first);
-            desk.asked.insert(partition, Asked { first, last: now, refusal: None });
+            let refusal = earlier.and_then(|asked| asked.refusal);
+            desk.asked.insert(partition, Asked { first, last: now, refusal, is_outdated: false });
             desk.unsent.insert(partition);
         }
         is_due
@@ -54,13 +59,25 @@ impl Introductions {
 
     pub fn note_refusal(&self, ledger: LedgerId, partition: PartitionId, reason: Reason) {
         if let Some(asked) = self.0.lock().get_mut(&ledger).and_then(|desk| desk.asked.get_mut(&partition)) {
-            asked.refusal = Some(reason);
+            asked.refusal = Some((asked.last, reason));
         }
     }
 
     /// A member that has refused the last request.
     pub fn refusal(&self, partition: PartitionId) -> Option<(LedgerId, Reason)> {
-        self.find(partition, |ledger, asked| Some((ledger, asked.refusal?)))
+        self.find(partition, |ledger, asked| Some((ledger, asked.refusal.filter(|&(at, _)| at == asked.last)?.1)))
+    }
+
+    /// A member that has refused a request made since then. The cause of an earlier refusal may have ended, so that
+    /// request becomes due again.
+    pub fn refusal_since(&self, partition: PartitionId, since: Instant) -> Option<(LedgerId, Reason)> {
+        let mut desks = self.0.lock();
+        partition.members()?.iter().find_map(|&ledger| {
+            let asked = desks.get_mut(&ledger)?.asked.get_mut(&partition)?;
+            let (at, reason) = asked.refusal?;
+            asked.is_outdated |= at < since && at == asked.last;
+            (at >= since).then_some((ledger, reason))
+        })
     }
 
     /// Whether it is still worth waiting for, to a read that can do without.

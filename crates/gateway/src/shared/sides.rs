@@ -2,7 +2,7 @@
 //!
 //! That is all that a gateway needs to find them again after a restart, or on an empty disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use chimera_types::{LedgerId, PartitionId};
@@ -19,17 +19,43 @@ pub enum Known {
     Account,
 }
 
-/// Each with the time at which this process heard of it.
+/// What else this process's copy of a base chain shows.
+#[derive(Clone, Default)]
+pub struct Base {
+    /// The sides for which the process lacks a member's charter, or has another.
+    pub unreadable: BTreeSet<(Known, PartitionId)>,
+    /// The ledger has admitted the account at some time.
+    pub knows_account: bool,
+    /// This validator has left the ledger, so its copy hears of no further side.
+    pub is_left: bool,
+}
+
 #[derive(Default)]
-pub struct Sides(RwLock<BTreeMap<(LedgerId, Known, PartitionId), Instant>>);
+pub struct Sides {
+    /// Each with the time at which this process heard of it.
+    readable: RwLock<BTreeMap<(LedgerId, Known, PartitionId), Instant>>,
+    bases: RwLock<BTreeMap<LedgerId, Base>>,
+}
 
 impl Sides {
+    pub fn note_base(&self, ledger: LedgerId, base: Base) {
+        self.bases.write().insert(ledger, base);
+    }
+
+    pub fn knows_account(&self, ledger: LedgerId) -> bool {
+        self.bases.read().get(&ledger).is_some_and(|base| base.knows_account)
+    }
+
+    pub fn is_left(&self, ledger: LedgerId) -> bool {
+        self.bases.read().get(&ledger).is_some_and(|base| base.is_left)
+    }
+
     pub fn note(&self, ledger: LedgerId, known: Known, partition: PartitionId) {
-        self.0.write().entry((ledger, known, partition)).or_insert_with(Instant::now);
+        self.readable.write().entry((ledger, known, partition)).or_insert_with(Instant::now);
     }
 
     pub fn has(&self, ledger: LedgerId, known: Known, partition: PartitionId) -> bool {
-        self.0.read().contains_key(&(ledger, known, partition))
+        self.readable.read().contains_key(&(ledger, known, partition))
     }
 
     /// The members that have yet to tell an opened partition of the account.
@@ -38,15 +64,24 @@ impl Sides {
         members.filter(|&ledger| !self.has(ledger, Known::Account, partition)).collect()
     }
 
-    /// Those that may have records of an operator, or for `None` of the account.
-    pub fn of_party(&self, operator: Option<LedgerId>) -> Vec<PartitionId> {
-        if let Some(ledger) = operator {
-            return self.of(ledger);
+    /// All that an operator's base chain has opened, or for `None` that any has told of the account. Each comes with whether
+    /// this process has its charters.
+    pub fn of_party(&self, operator: Option<LedgerId>) -> BTreeMap<PartitionId, bool> {
+        let is_own = |ledger, known| operator.map_or(known == Known::Account, |own| own == ledger);
+        let mut all = BTreeMap::new();
+        // A side becomes readable before it ceases to be unreadable, so in this order none is missed.
+        for (&ledger, base) in self.bases.read().iter() {
+            all.extend(base.unreadable.iter().filter(|side| is_own(ledger, side.0)).map(|side| (side.1, false)));
         }
-        let mut told = BTreeMap::<_, usize>::new();
-        self.0.read().keys().filter(|key| key.1 == Known::Account).for_each(|key| *told.entry(key.2).or_default() += 1);
-        told.retain(|partition, count| partition.members().is_some_and(|members| members.len() == *count));
-        told.into_keys().collect()
+        for &(.., partition) in self.readable.read().keys().filter(|key| is_own(key.0, key.1)) {
+            all.entry(partition).or_insert(true);
+        }
+        all
+    }
+
+    pub fn count(&self, ledger: LedgerId) -> usize {
+        let key = |partition| (ledger, Known::Side, partition);
+        self.readable.read().range(key(PartitionId::MIN)..=key(PartitionId::MAX)).count()
     }
 
     /// Ascending.
@@ -55,14 +90,14 @@ impl Sides {
     }
 
     pub fn after(&self, ledger: LedgerId, partition: PartitionId) -> Option<PartitionId> {
-        let (all, key) = (self.0.read(), |partition| (ledger, Known::Side, partition));
+        let (all, key) = (self.readable.read(), |partition| (ledger, Known::Side, partition));
         all.range(key(partition)..=key(PartitionId::MAX)).map(|(key, _)| key.2).find(|&next| next > partition)
     }
 
     /// Whether some ledger has yet to tell an opened partition of the account, or has only just done so. For an operator
     /// only its own ledger counts.
     pub fn is_beginning(&self, partition: PartitionId, operator: Option<LedgerId>) -> bool {
-        let is_new = |key| self.0.read().get(&key).is_none_or(|since| since.elapsed() < BEGINNING_MAX);
+        let is_new = |key| self.readable.read().get(&key).is_none_or(|since| since.elapsed() < BEGINNING_MAX);
         partition.members().is_some_and(|members| match operator {
             Some(ledger) => is_new((ledger, Known::Side, partition)),
             None => members.iter().any(|&ledger| is_new((ledger, Known::Account, partition))),

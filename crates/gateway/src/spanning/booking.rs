@@ -7,10 +7,10 @@ use super::span::{Answered, PART_WAIT_MAX, Span};
 
 pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
     let mut records = Records::new(span)?;
-    records.read_all(|_| Operation::ReadBooking(read.clone()), (span.consistency(), PART_WAIT_MAX)).await?;
+    let parts = records.read_all(|_| Operation::ReadBooking(read.clone()), (span.consistency(), PART_WAIT_MAX)).await?;
     let account = read.account.as_ref().or(span.shared().authority.account.as_ref()).cloned().unwrap_or_default();
     let (mut found, mut tokens, mut unknown) = (Vec::new(), Vec::new(), None);
-    for (&partition, answer) in &records.answers {
+    for &(partition, ref answer) in &parts {
         match answer.booking.clone() {
             Some(details) if details.state != BookingState::Unknown => {
                 found.push(Listed {
@@ -28,9 +28,9 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
     found.sort_by_key(|listed| rank(listed.details.state));
     // Its client would take any other state to mean that nothing is booked under this key.
     let stands = found.first().is_some_and(|first| rank(first.details.state) <= rank(BookingState::Pending));
-    if let Some(failure) = records.silent.values().next().filter(|_| !stands) {
+    if let Some((_, failure)) = records.missed().next().filter(|_| !stands) {
         let mut failure = failure.clone();
-        failure.0.passed_over = records.silent.keys().map(|&partition| span.name(partition)).collect();
+        failure.0.passed_over = span.names(records.missed().map(|(partition, _)| partition));
         return Err(failure);
     }
     let was_made = found.iter().any(|listed| listed.details.state != BookingState::Refused);
@@ -38,8 +38,8 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
         partition: found.first().map(|first| first.partition.clone()),
         booking: found.first().map(|first| first.details.clone()).or(unknown),
         bookings: Some(found),
-        pruned_ms: records.answers.values().filter_map(|answer| answer.pruned_ms).max().filter(|_| !was_made),
-        ..span.outcome(tokens, records.silent.keys().chain(records.closed.keys()).copied())
+        pruned_ms: parts.iter().filter_map(|(_, answer)| answer.pruned_ms).max().filter(|_| !was_made),
+        ..span.outcome(tokens, records.unread().map(|(partition, _)| partition))
     })
 }
 

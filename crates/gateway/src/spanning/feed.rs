@@ -1,32 +1,36 @@
 //! One feed of all of a party's partitions. They have no common order, so its cursor has a position in each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_admission::{FOLLOWER_WORK, Permit};
 use chimera_ops::limits::PAGE_DEFAULT;
-use chimera_ops::{Change, Consistency, CursorScope, Feed, FeedCursors, Movement, Operation, Outcome, Token};
+use chimera_ops::{
+    Assurance, Change, Consistency, CursorScope, ErrorCode, Feed, FeedCursors, Movement, Operation, Outcome, Token,
+};
 use chimera_types::PartitionId;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::time::Instant;
 
-use super::records::Records;
+use super::records::{How, Parts, Records};
 use super::span::{Answered, PART_WAIT_MAX, Span};
 use crate::errors;
+use crate::queries::PROBE_INTERVAL_MS;
 use crate::shared::Phase;
-use crate::troubles::is_out_of_touch;
 
 /// How often a follower asks the partitions again that gave no answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The blocks of this time, which are mostly others' business, cost a follower one look.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-const AT_ONCE: (Consistency, Duration) = (Consistency::Local, Duration::ZERO);
+const AT_ONCE: How = (Consistency::Local, Duration::ZERO);
 
 #[derive(Default)]
 struct Page {
     cursors: FeedCursors,
-    changes: Vec<Change>,
+    changes: BTreeMap<PartitionId, Vec<Change>>,
+    change_count: usize,
     moves: Vec<Movement>,
     /// Of the partitions that those are from.
     tokens: BTreeMap<PartitionId, Token>,
@@ -43,106 +47,175 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
     let mut page = Page { cursors: starts.unwrap_or_default(), ..Page::default() };
 
     let how = if feed.follow && !is_from_now { AT_ONCE } else { (span.consistency(), PART_WAIT_MAX) };
-    let share = limit / records.partitions().len().max(1);
+    let partitions = records.partitions().len();
+    let witnesses = if feed.follow { witnesses(span, &records) } else { BTreeSet::new() };
     let first = |partition| match is_from_now {
         true => Operation::Feed(Feed { follow: false, limit: Some(1), ..feed.clone() }),
-        false => page.part(feed, partition, share),
+        false => page.part(feed, partition, limit / partitions.max(1), false),
     };
-    records.read_all(first, how).await?;
-    if let Some(failure) = records.silent.values().next().filter(|_| is_from_now) {
-        return Err(failure.clone());
+    let mut parts = records.read_all(first, how).await?;
+    let mut passed_over = BTreeSet::new();
+    if is_from_now {
+        passed_over.extend(records.missed().map(|(partition, _)| partition));
+        parts.extend(last_known_ends(span, &mut records, first).await?);
     }
+    let mut probed: Option<Instant> = None;
     loop {
-        page.take(&mut records, limit, span)?;
+        page.take(parts, limit, span)?;
         let (room, is_late) = (limit.saturating_sub(page.len()), is_over(span));
-        let due = if room > 0 && !page.unfinished.is_empty() && !is_late {
-            page.unfinished.clone()
-        } else if feed.follow && !page.has_news() && !is_late {
-            permit.shrink_to(FOLLOWER_WORK);
-            await_advances(&mut advances, &records, span).await
+        if room > 0 && !page.unfinished.is_empty() && !is_late {
+            // With `overlap`, only a `latest` part vouches that no committed change comes after it.
+            let how = if span.request.assurance == Some(Assurance::Overlap) { how } else { AT_ONCE };
+            let part = |partition| page.part(feed, partition, room / page.unfinished.len(), false);
+            parts = match records.read(|_, partition| page.unfinished.contains(&partition), part, how).await {
+                Err(failure) if failure.is(ErrorCode::Overloaded) => break,
+                parts => parts?,
+            };
+            page.unfinished.clear();
+        } else if feed.follow && !page.has_news() && (!is_late || probed.is_none()) {
+            permit.shrink_to(FOLLOWER_WORK.max(partitions as u64));
+            passed_over.clear();
+            let mut advanced = await_advances(&mut advances, span).await;
+            if is_over(span) || probed.is_none_or(|at| at.elapsed() > Duration::from_millis(PROBE_INTERVAL_MS)) {
+                probed = Some(Instant::now());
+                advanced.iter_mut().for_each(|advanced| advanced.extend(&witnesses));
+            }
+            let share = room / advanced.as_ref().map_or(partitions, BTreeSet::len).max(1);
+            let has_advanced = |partition| advanced.as_ref().is_none_or(|some| some.contains(&partition));
+            let is_due = |records: &Records, partition| has_advanced(partition) || !records.is_settled(partition);
+            // Many may come back at once, and those that have more are then asked again.
+            let share = |partition| if has_advanced(partition) { share } else { 1 };
+            let part = |partition| page.part(feed, partition, share(partition), witnesses.contains(&partition));
+            parts = records.read(is_due, part, AT_ONCE).await?;
         } else {
             break;
+        }
+    }
+    passed_over.extend(records.missed().map(|(partition, _)| partition));
+    if feed.follow {
+        if !page.has_news() && !witnesses.iter().any(|&witness| records.has_answered(witness)) {
+            return Err(errors::behind().into());
+        }
+        let is_cut_off = |&partition: &_| {
+            bases(span, partition).all(|base| witnesses.contains(&base) && passed_over.contains(&base))
         };
-        let share = room / due.len().max(1);
-        page.unfinished.clear();
-        records.read(due, |partition| page.part(feed, partition, share), AT_ONCE).await?;
+        let answered = records.partitions().into_keys().filter(|&partition| records.has_answered(partition));
+        passed_over.extend(Vec::from_iter(answered.filter(is_cut_off)));
     }
-    let mut bases = records.answers.keys().filter(|&&partition| span.network.ledgers_of(partition).len() == 1);
-    if feed.follow && !page.has_news() && bases.all(|&base| is_out_of_touch(span.shared(), base)) {
-        return Err(errors::behind().into());
-    }
-    // Most listed partitions that are closed have never admitted the party, but an opened one has.
-    let former = records.closed.into_keys().filter(|partition| partition.is_opened());
-    page.changes.sort_by_key(|change| change.time_ms);
     Ok(Outcome {
-        changes: Some(page.changes),
+        changes: Some(merge(page.changes.into_values(), |change| change.time_ms)),
         moves: feed.ledger.as_ref().map(|_| page.moves),
         next: Some(scope.cursor(page.cursors)),
         more: Some(!page.unfinished.is_empty()),
         pruned_ms: page.pruned_ms,
-        ..span.outcome(page.tokens.values(), records.silent.into_keys().chain(former))
+        ..span.outcome(page.tokens.values(), passed_over)
     })
 }
 
-fn is_over(span: &Span) -> bool {
-    Instant::now() >= span.deadline || span.shared().drain.has_reached(Phase::Closing)
+fn bases(span: &Span, partition: PartitionId) -> impl Iterator<Item = PartitionId> {
+    span.network.ledgers_of(partition).to_vec().into_iter().map(|ledger| span.network.base_chain(ledger))
 }
 
-/// The partitions that are worth another look. There may be none.
-async fn await_advances(
-    advances: &mut Receiver<PartitionId>,
-    records: &Records<'_>,
+/// The partitions whose parts are followed, and so fail once no quorum answers. A base chain speaks for its ledger's other
+/// partitions, which can then rest.
+fn witnesses(span: &Span, records: &Records) -> BTreeSet<PartitionId> {
+    let runs = |partition| span.shared().runs(partition);
+    let is_witness = |&own: &PartitionId| runs(own) && bases(span, own).all(|base| base == own || !runs(base));
+    records.partitions().into_keys().filter(|partition| !partition.is_opened()).filter(is_witness).collect()
+}
+
+/// Where a partition's quorums are silent, `now` is the end of this node's copy, which skips no later change. One that the
+/// node doesn't run gets no position.
+async fn last_known_ends(
     span: &Span,
-) -> BTreeSet<PartitionId> {
+    records: &mut Records<'_>,
+    op: impl Fn(PartitionId) -> Operation,
+) -> Answered<Parts> {
+    let parts = records.read(|records, partition| !records.is_settled(partition), op, AT_ONCE).await?;
+    let lacking = records.missed().find(|&(id, _)| span.shared().runs(id) && !records.is_settled(id));
+    lacking.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
+}
+
+/// In order of time, as far as that keeps each partition's own order. After a recovery a partition's times may fall.
+fn merge<T>(partitions: impl Iterator<Item = Vec<T>>, time_ms: impl Fn(&T) -> Option<u64>) -> Vec<T> {
+    let mut all = Vec::new();
+    for changes in partitions {
+        let mut latest_ms = None;
+        for change in changes {
+            latest_ms = latest_ms.max(time_ms(&change));
+            all.push((latest_ms, change));
+        }
+    }
+    all.sort_by_key(|&(latest_ms, _)| latest_ms);
+    all.into_iter().map(|(_, change)| change).collect()
+}
+
+/// Only the next request can read the partitions by which the network has grown.
+fn is_over(span: &Span) -> bool {
+    Instant::now() >= span.deadline
+        || span.shared().drain.has_reached(Phase::Closing)
+        || !Arc::ptr_eq(&span.network, &span.shared().network())
+}
+
+/// The partitions that have advanced, which may be none. `None` stands for all.
+async fn await_advances(advances: &mut Receiver<PartitionId>, span: &Span) -> Option<BTreeSet<PartitionId>> {
     tokio::time::sleep(LOOK_INTERVAL).await;
-    let mut due = BTreeSet::new();
+    let mut advanced = BTreeSet::new();
     let mut next =
         match tokio::time::timeout_at(span.deadline.min(Instant::now() + RETRY_INTERVAL), advances.recv()).await {
             Ok(received) => received.map_err(|_| TryRecvError::Closed),
             Err(_) => Err(TryRecvError::Empty),
         };
     while let Ok(partition) = next {
-        due.insert(partition);
+        advanced.insert(partition);
         next = advances.try_recv();
     }
-    let has_missed_some = next != Err(TryRecvError::Empty);
-    let is_due = |partition: &_| has_missed_some || due.contains(partition) || !records.has_heard(*partition);
-    records.partitions().into_iter().filter(is_due).collect()
+    (next == Err(TryRecvError::Empty)).then_some(advanced)
 }
 
 impl Page {
     fn len(&self) -> usize {
-        self.changes.len().max(self.moves.iter().map(|movement| movement.moved.len()).sum())
+        self.change_count.max(self.moves.iter().map(|movement| movement.moved.len()).sum())
     }
 
     /// After a gap from pruning, only this page can tell of it.
     fn has_news(&self) -> bool {
-        !(self.changes.is_empty() && self.moves.is_empty()) || self.pruned_ms.is_some()
+        !(self.change_count == 0 && self.moves.is_empty()) || self.pruned_ms.is_some()
     }
 
-    fn part(&self, feed: &Feed, partition: PartitionId, share: usize) -> Operation {
+    fn part(&self, feed: &Feed, partition: PartitionId, share: usize, follow: bool) -> Operation {
         let (cursor, limit) = (self.cursors.0.get(&partition).map(ToString::to_string), Some(share.max(1) as u32));
-        Operation::Feed(Feed { ledger: feed.ledger.clone(), cursor, limit, ..Feed::default() })
+        Operation::Feed(Feed { ledger: feed.ledger.clone(), cursor, limit, follow, ..Feed::default() })
     }
 
     /// Takes the partitions' new pages while it has room, the oldest first, so that a busy partition starves no other.
-    fn take(&mut self, records: &mut Records, limit: usize, span: &Span) -> Answered<()> {
-        let new = records.answers.iter_mut().filter(|(_, part)| part.next.is_some());
-        let mut parts = Vec::from_iter(new.map(|(&partition, part)| (partition, std::mem::take(part))));
+    fn take(&mut self, mut parts: Parts, limit: usize, span: &Span) -> Answered<()> {
         parts.sort_by_cached_key(|(_, part)| part.changes.iter().flatten().next().map(|change| change.time_ms));
         for (partition, Outcome { changes, moves, next, more, pruned_ms, token, .. }) in parts {
             let (changes, moves) = (changes.unwrap_or_default(), moves.unwrap_or_default());
             let is_empty = changes.is_empty() && moves.is_empty();
-            let fits = is_empty || (self.len() < limit && self.changes.len() + changes.len() <= limit);
+            let fits = is_empty || (self.len() < limit && self.change_count + changes.len() <= limit);
             self.unfinished.extend((!fits || more == Some(true)).then_some(partition));
             let Some((_, position)) = next.as_deref().and_then(CursorScope::split).filter(|_| fits) else { continue };
             self.cursors.0.insert(partition, position.parse()?);
             self.pruned_ms = self.pruned_ms.max(pruned_ms);
             self.tokens.extend(token.filter(|_| !is_empty).map(|token| (partition, token)));
             let name = || Some(span.name(partition));
-            self.changes.extend(changes.into_iter().map(|change| Change { partition: name(), ..change }));
+            self.change_count += changes.len();
+            for change in changes {
+                self.changes.entry(partition).or_default().push(Change { partition: name(), ..change });
+            }
             self.moves.extend(moves.into_iter().map(|movement| Movement { partition: name(), ..movement }));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_page_keeps_the_order_of_a_partition_whose_times_fall() {
+        let partitions = [vec![10, 90, 30], vec![20, 40, 100]];
+        assert_eq!(super::merge(partitions.into_iter(), |&time_ms| Some(time_ms)), [10, 20, 40, 90, 30, 100]);
     }
 }

@@ -14,28 +14,38 @@ mod unopened;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_admission::{Client, Permit};
+use chimera_admission::{Client, Gate};
 use chimera_ops::{OpError, Operation, Outcome, Request};
 
+use self::records::Records;
 use self::span::Span;
-use crate::budget::Holder;
 use crate::errors;
-use crate::reply::{Outbox, Reply};
+use crate::queries::READ_WORK;
+use crate::reply::{Gathering, Outbox, Reply};
 use crate::router::Router;
 
 /// A read ends within this time of its client's hanging up.
 const HANGUP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The answer has up to so many `items`, and the request had so many `bytes`.
 pub fn begin(
     request: Request,
+    (items, bytes): (u32, u64),
     router: &Arc<Router>,
-    (client, holder, mut permit): (Client, Arc<Holder>, Permit),
+    (gate, client): (&Arc<Gate>, Client),
     reply: Reply,
 ) -> Result<(), OpError> {
     if reply.mailbox.is_congested() {
         return Err(errors::unread_answers());
+    } else if gate.refuses(client) {
+        return Err(errors::overloaded());
     }
-    let span = Span::new(request, router.clone(), client, holder)?;
+    let span = Span::new(request, router.clone(), client, Gathering::new(&reply.mailbox))?;
+    let parts = match span.request.op {
+        Operation::ReadBooking(_) | Operation::Feed(_) => Records::new(&span)?.partitions().len(),
+        _ => span.cited().count(),
+    };
+    let mut permit = gate.enter(client, READ_WORK * (u64::from(items) + parts as u64), bytes);
     tokio::spawn(async move {
         let answer = async {
             match &span.request.op {
@@ -54,8 +64,10 @@ pub fn begin(
             answer = answer => answer.unwrap_or_else(|failure| *failure.0),
             () = hangup => return,
         };
-        let mut outbox = Outbox::default();
-        outbox.post(reply, Outcome { key: span.request.op.key().map(Into::into), ..outcome }.into());
+        let (key, mut outbox) = (span.request.op.key().map(Into::into), Outbox::default());
+        // The answer takes its parts' place among the unread ones.
+        drop(span);
+        outbox.post(reply, Outcome { key, ..outcome }.into());
         outbox.flush();
     });
     Ok(())

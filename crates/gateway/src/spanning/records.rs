@@ -1,4 +1,7 @@
 //! Reads one party's records in every partition that may have some.
+//!
+//! Each partition that is listed, or that a base chain or the request names, is accounted for. It has answered, or can have
+//! no records of the party, or is *missed* for a reason. No read may take a missed one for an empty one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,111 +10,203 @@ use chimera_ops::{Consistency, ErrorCode, OpError, Operation, Outcome, ledger_na
 use chimera_types::{LedgerId, PartitionId};
 use futures_util::future::join_all;
 
-use super::span::{Answered, Failure, Span};
+use super::span::{Answered, Failure, PART_WAIT_MAX, Span};
+use crate::errors;
 use crate::queries::Subject;
+use crate::shared::Known;
 
-/// What each partition has last answered.
+/// How fresh a part must be, and how long it may take.
+pub type How = (Consistency, Duration);
+pub type Parts = Vec<(PartitionId, Outcome)>;
+
+/// What became of the last read of each partition.
 pub struct Records<'a> {
     span: &'a Span,
     /// `None` stands for the account.
     operator: Option<LedgerId>,
-    pub answers: BTreeMap<PartitionId, Outcome>,
-    pub silent: BTreeMap<PartitionId, Failure>,
-    /// These don't accept the party's key, and may once have.
-    pub closed: BTreeMap<PartitionId, Failure>,
+    fates: BTreeMap<PartitionId, Fate>,
+}
+
+enum Fate {
+    Answered,
+    /// A member's base chain has answered, and hasn't told it of the account.
+    Unused,
+    /// It doesn't accept the account's key, and nothing here shows that it ever has.
+    Closed(Failure),
+    Missed(Failure),
+}
+
+impl Fate {
+    fn failure(&self) -> Option<&Failure> {
+        if let Fate::Closed(failure) | Fate::Missed(failure) = self { Some(failure) } else { None }
+    }
 }
 
 impl<'a> Records<'a> {
-    pub fn new(span: &'a Span) -> Answered<Records<'a>> {
+    pub fn new(span: &'a Span) -> Result<Records<'a>, OpError> {
         let operator =
             span.request.op.operator_role().map(|name| ledger_named(&span.network, "ledger", name)).transpose()?;
         match operator.map(|ledger| span.network.base_chain(ledger)) {
-            Some(base) if !span.shared().runs(base) => Err(span.router.not_ready(base))?,
+            Some(base) if !span.shared().runs(base) => Err(span.router.not_ready(base)),
             None if !span.shared().authority.is_gateway() => Err(OpError::invalid(
                 "partition",
                 "is needed at a validator, which has only its own ledgers' partitions",
-            ))?,
-            _ => {}
+            )),
+            _ => Ok(Records { span, operator, fates: BTreeMap::new() }),
         }
-        let (answers, silent, closed) = Default::default();
-        Ok(Records { span, operator, answers, silent, closed })
     }
 
-    /// The party's partitions, by what the base chains have told this node so far.
-    pub fn partitions(&self) -> BTreeSet<PartitionId> {
-        let (network, shared) = (&*self.span.network, self.span.shared());
-        let is_own = |&partition: &PartitionId| match self.operator {
-            Some(ledger) => network.ledgers_of(partition).contains(&ledger),
-            None => {
-                network.ledgers_of(partition).iter().all(|&ledger| shared.runs(network.base_chain(ledger)))
-                    || shared.runs(partition)
-            }
+    /// The party's partitions, by what the base chains have told this node so far, and whether it has their charters.
+    pub fn partitions(&self) -> BTreeMap<PartitionId, bool> {
+        let mut all = self.span.shared().sides.of_party(self.operator);
+        all.extend(self.span.network.partitions().filter(|&listed| self.concerns(listed)).map(|listed| (listed, true)));
+        all
+    }
+
+    fn concerns(&self, partition: PartitionId) -> bool {
+        self.operator.is_none_or(|ledger| crate::queries::may_be_of(ledger, partition, &self.span.network))
+    }
+
+    pub fn has_answered(&self, partition: PartitionId) -> bool {
+        matches!(self.fates.get(&partition), Some(Fate::Answered))
+    }
+
+    /// Whether another read would tell no more until it has advanced.
+    pub fn is_settled(&self, partition: PartitionId) -> bool {
+        let failure = self.fates.get(&partition).and_then(Fate::failure);
+        self.has_answered(partition) || failure.is_some_and(|failure| failure.is(ErrorCode::Unauthorized))
+    }
+
+    /// Those that may have records which weren't read.
+    pub fn missed(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
+        self.fates.iter().filter_map(|(&id, fate)| if let Fate::Missed(why) = fate { Some((id, why)) } else { None })
+    }
+
+    /// Those and the closed ones.
+    pub fn unread(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
+        self.fates.iter().filter_map(|(&id, fate)| Some((id, fate.failure()?)))
+    }
+
+    /// Fails unless the answers include all that the request cites.
+    pub async fn read_all(&mut self, op: impl Fn(PartitionId) -> Operation, how: How) -> Answered<Parts> {
+        let span = self.span;
+        let cited = Vec::from_iter(span.all_cited().filter(|&partition| self.concerns(partition)));
+        if let Some(&unknown) = cited.iter().find(|&&partition| !span.network.knows(partition)) {
+            return Err(span.failure_in(unknown, errors::lacks_addition().into()));
+        }
+        // Only its latest state tells whether a base chain has opened what is cited. So invented partitions cost no reads.
+        let doubted = cited.iter().flat_map(|&partition| self.strangers(partition));
+        let doubted = BTreeSet::from_iter(doubted);
+        let how = |partition| {
+            let how = if doubted.contains(&partition) { (Consistency::Latest, PART_WAIT_MAX) } else { how };
+            (how.0, if span.cites(partition) { Duration::MAX } else { how.1 })
         };
-        network
-            .partitions()
-            .chain(shared.sides.of_party(self.operator))
-            .chain(self.span.cited())
-            .filter(is_own)
-            .collect()
+        // The base chains are among the first to be read, so the second list is as fresh as their answers.
+        let mut parts = self.read_each(self.partitions(), &op, how).await?;
+        let mut rest = self.partitions();
+        rest.retain(|partition, _| matches!(self.fates.get(partition), None | Some(Fate::Unused)));
+        parts.extend(self.read_each(rest, &op, how).await?);
+        for partition in cited {
+            let unlisted = (!self.fates.contains_key(&partition)).then(|| self.fate_of_stranger(partition));
+            if let Some(failure) = self.fates.get(&partition).or(unlisted.as_ref()).and_then(Fate::failure) {
+                return Err(failure.clone());
+            }
+        }
+        let failure = self.missed().chain(self.unread()).next().filter(|_| parts.is_empty());
+        failure.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
     }
 
-    pub fn has_heard(&self, partition: PartitionId) -> bool {
-        self.answers.contains_key(&partition) || self.closed.contains_key(&partition)
-    }
-
-    /// Those that haven't been asked.
-    fn unread(&self) -> BTreeSet<PartitionId> {
-        self.partitions().into_iter().filter(|&id| !(self.has_heard(id) || self.silent.contains_key(&id))).collect()
-    }
-
-    /// The base chains are among the first to be read, so the list is then as fresh as their answers.
-    pub async fn read_all(
-        &mut self,
-        op: impl Fn(PartitionId) -> Operation,
-        how: (Consistency, Duration),
-    ) -> Answered<()> {
-        self.read(self.unread(), &op, how).await?;
-        self.read(self.unread(), &op, how).await?;
-        let failure = self.silent.values().chain(self.closed.values()).next();
-        failure.filter(|_| self.answers.is_empty()).cloned().map_or(Ok(()), Err)
-    }
-
+    /// Reads some of them again. They have reached what the request cites, so none is indispensable any more.
     pub async fn read(
         &mut self,
-        partitions: BTreeSet<PartitionId>,
+        is_due: impl Fn(&Self, PartitionId) -> bool,
         op: impl Fn(PartitionId) -> Operation,
-        how: (Consistency, Duration),
-    ) -> Answered<()> {
-        let parts = Vec::from_iter(partitions.iter().map(|&partition| self.read_one(partition, op(partition), how)));
-        for (answer, partition) in join_all(parts).await.into_iter().zip(partitions) {
-            self.answers.remove(&partition);
-            self.silent.remove(&partition);
-            self.closed.remove(&partition);
-            match answer {
-                Ok(answer) => _ = self.answers.insert(partition, answer),
-                Err(failure) if failure.is(ErrorCode::Unauthorized) => _ = self.closed.insert(partition, failure),
-                Err(failure) if failure.is(ErrorCode::CursorPruned) || self.span.cites(partition) => {
-                    return Err(failure);
-                }
-                Err(failure) => _ = self.silent.insert(partition, failure),
-            }
-        }
-        Ok(())
+        how: How,
+    ) -> Answered<Parts> {
+        let mut due = self.partitions();
+        due.retain(|&partition, _| is_due(self, partition));
+        self.read_each(due, op, |_| how).await
     }
 
-    async fn read_one(
-        &self,
-        partition: PartitionId,
-        op: Operation,
-        (consistency, wait): (Consistency, Duration),
-    ) -> Answered {
-        let (items, is_cited) = (op.items(), self.span.cites(partition));
-        // Only a quorum could confirm that, and a local read asks none.
-        let may_assume = consistency == Consistency::Local && self.operator.is_none() && !is_cited;
-        if may_assume && !partition.is_opened() && self.span.shared().health.is_turned_away_from(partition) {
-            return Err(crate::errors::records_not_shown().into());
+    async fn read_each(
+        &mut self,
+        partitions: BTreeMap<PartitionId, bool>,
+        op: impl Fn(PartitionId) -> Operation,
+        how: impl Fn(PartitionId) -> How,
+    ) -> Answered<Parts> {
+        let (span, mut asked, mut strange, mut parts) = (self.span, Vec::new(), Vec::new(), Vec::new());
+        for (partition, has_charters) in partitions {
+            if !(has_charters && span.network.knows(partition)) {
+                self.fates.insert(partition, Fate::Missed(span.failure_in(partition, errors::lacks_addition().into())));
+            } else if self.strangers(partition).is_empty() {
+                asked.push(partition);
+            } else {
+                strange.push(partition);
+            }
         }
-        let wait = if is_cited { Duration::MAX } else { wait };
-        self.span.read((partition, None), (Subject::Other(op.into()), items), (consistency, wait)).await
+        let reads = Vec::from_iter(asked.iter().map(|&id| self.read_one(id, op(id), how(id))));
+        for (answer, partition) in join_all(reads).await.into_iter().zip(asked) {
+            let fate = match answer {
+                Ok(answer) => {
+                    parts.push((partition, answer));
+                    Fate::Answered
+                }
+                Err(failure) => self.fate_after(partition, failure)?,
+            };
+            self.fates.insert(partition, fate);
+        }
+        for partition in strange {
+            match self.strangers(partition).is_empty() {
+                // It has been told of the account meanwhile, and is read next.
+                true => self.fates.remove(&partition),
+                false => self.fates.insert(partition, self.fate_of_stranger(partition)),
+            };
+        }
+        Ok(parts)
+    }
+
+    async fn read_one(&self, partition: PartitionId, op: Operation, how: How) -> Answered {
+        // Only a quorum could confirm that, and a local read asks none.
+        let may_assume = how.0 == Consistency::Local && self.operator.is_none() && !self.span.cites(partition);
+        if may_assume && !partition.is_opened() && self.span.shared().health.is_turned_away_from(partition) {
+            return Err(self.span.failure_in(partition, errors::records_not_shown().into()));
+        }
+        let items = op.items();
+        self.span.read((partition, None), (Subject::Other(op.into()), items), how).await
+    }
+
+    /// Fails if the trouble is the whole request's.
+    fn fate_after(&self, partition: PartitionId, failure: Failure) -> Answered<Fate> {
+        if failure.is(ErrorCode::CursorPruned) || failure.0.error == Some(errors::unread_answers()) {
+            return Err(failure);
+        }
+        let knows_account = |&ledger: &LedgerId| self.span.shared().sides.knows_account(ledger);
+        let may_have_records = self.operator.is_some()
+            || partition.is_opened()
+            || self.span.network.ledgers_of(partition).iter().all(knows_account);
+        let is_closed = failure.is(ErrorCode::Unauthorized) && !may_have_records;
+        Ok(if is_closed { Fate::Closed(failure) } else { Fate::Missed(failure) })
+    }
+
+    /// The base chains that have yet to open a partition for the party, as far as this node has heard.
+    fn strangers(&self, partition: PartitionId) -> Vec<PartitionId> {
+        let sides = &self.span.shared().sides;
+        let ledgers = match self.operator {
+            Some(own) => {
+                Vec::from_iter((partition.is_opened() && !sides.has(own, Known::Side, partition)).then_some(own))
+            }
+            None => sides.strangers(partition),
+        };
+        ledgers.into_iter().map(|ledger| self.span.network.base_chain(ledger)).collect()
+    }
+
+    /// What their answers say of it. An operator's can only have been cited, and that token must not pass.
+    fn fate_of_stranger(&self, partition: PartitionId) -> Fate {
+        let bases = self.strangers(partition);
+        if self.operator.is_none() && bases.iter().any(|&base| self.has_answered(base)) {
+            return Fate::Unused;
+        }
+        let failure = bases.iter().find_map(|base| self.fates.get(base)?.failure()).cloned();
+        Fate::Missed(self.span.failure_in(partition, failure.unwrap_or_else(|| errors::behind().into())))
     }
 }

@@ -1,17 +1,19 @@
 //! One request, and the way from it to each partition's part.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chimera_admission::Client;
-use chimera_ops::{Consistency, ErrorCode, OpError, Outcome, Places, Request, Status, Token};
+use chimera_ops::{After, Assurance, Consistency, ErrorCode, OpError, Outcome, Place, Places, Request, Status, Token};
 use chimera_types::{LedgerId, Network, PartitionId};
 use tokio::time::Instant;
 
-use crate::budget::Holder;
 use crate::errors;
 use crate::queries::{Query, Read, Subject};
-use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
+use crate::reply::{Answer, Class, Gathering, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
 use crate::workflows::Workflow;
@@ -20,14 +22,20 @@ use crate::workflows::Workflow;
 pub const PART_WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub struct Span {
+    /// Its `after` has only the certificates.
     pub request: Request,
-    /// Those that the request's `after` names.
-    places: Places,
+    /// The places of those.
+    certified: Places,
+    /// The places of its tokens, in order. They may be thousands, so each part is given only its own.
+    named: Vec<Place>,
+    cited: BTreeSet<PartitionId>,
     pub network: Arc<Network>,
     pub router: Arc<Router>,
     pub deadline: Instant,
     client: Client,
-    holder: Arc<Holder>,
+    gathering: Arc<Gathering>,
+    /// Some part has counted a block that has only overlap assurance.
+    rests_on_overlap: AtomicBool,
 }
 
 /// An answer with the status `error`.
@@ -58,10 +66,24 @@ impl Drop for Awaited {
 }
 
 impl Span {
-    pub fn new(request: Request, router: Arc<Router>, client: Client, holder: Arc<Holder>) -> Result<Span, OpError> {
+    pub fn new(
+        mut request: Request,
+        router: Arc<Router>,
+        client: Client,
+        gathering: Arc<Gathering>,
+    ) -> Result<Span, OpError> {
         let (network, deadline) =
             (router.shared().network(), Instant::now() + Duration::from_millis(request.wait_ms()));
-        Ok(Span { places: request.places(&network)?, request, network, router, deadline, client, holder })
+        let cited = request.places(&network)?.iter().filter(|one| one.height > 0).map(|one| one.partition).collect();
+        let mut named = Vec::new();
+        request.after.retain(|after| {
+            let After::Token(token) = after else { return true };
+            named.extend(token.claimed_places(&network));
+            false
+        });
+        named.sort_unstable();
+        let (certified, rests_on_overlap) = (request.places(&network)?, AtomicBool::new(false));
+        Ok(Span { request, certified, named, cited, network, router, deadline, client, gathering, rests_on_overlap })
     }
 
     pub fn shared(&self) -> &Shared {
@@ -74,19 +96,36 @@ impl Span {
 
     /// The partitions of which the answer must include some block.
     pub fn cited(&self) -> impl Iterator<Item = PartitionId> {
-        self.places
-            .iter()
-            .filter(|place| place.height > 0)
-            .map(|place| place.partition)
-            .filter(|&id| self.network.knows(id))
+        self.all_cited().filter(|&id| self.network.knows(id))
+    }
+
+    /// The same, with those that this node doesn't know.
+    pub fn all_cited(&self) -> impl Iterator<Item = PartitionId> {
+        self.cited.iter().copied()
     }
 
     pub fn cites(&self, partition: PartitionId) -> bool {
-        self.places.iter().any(|place| place.partition == partition && place.height > 0)
+        self.cited.contains(&partition)
+    }
+
+    fn named_in(&self, partition: PartitionId) -> &[Place] {
+        let rest = &self.named[self.named.partition_point(|place| place.partition < partition)..];
+        &rest[..rest.partition_point(|place| place.partition == partition)]
     }
 
     pub fn name(&self, partition: PartitionId) -> String {
         self.network.partition_name(partition).into()
+    }
+
+    /// All partitions that this node doesn't know have one name.
+    pub fn names(&self, partitions: impl IntoIterator<Item = PartitionId>) -> Vec<String> {
+        let mut given = BTreeSet::new();
+        partitions.into_iter().map(|partition| self.name(partition)).filter(|name| given.insert(name.clone())).collect()
+    }
+
+    pub fn failure_in(&self, partition: PartitionId, Failure(mut outcome): Failure) -> Failure {
+        outcome.partition = Some(self.name(partition));
+        Failure(outcome)
     }
 
     /// Reads a partition's side, or for `None` its bookings. A failure names the partition.
@@ -96,19 +135,21 @@ impl Span {
         (subject, items): (Subject, u32),
         (consistency, wait_max): (Consistency, Duration),
     ) -> Answered {
-        let mut read = Read::of(subject, &self.network, place, (&self.request.after, &self.places));
+        let mut read = Read::of(subject, &self.network, place, (&self.request.after, &self.certified));
+        read.add_tokens(self.named_in(place.0));
         (read.consistency, read.assurance, read.is_part) =
             (consistency, self.request.assurance.unwrap_or_default(), true);
         let outcome = self.send(read, items, wait_max).await.unwrap_or_else(|error| Outcome::error(None, error));
+        self.rests_on_overlap.fetch_or(outcome.assurance == Some(Assurance::Overlap), Relaxed);
         match outcome.error {
             None => Ok(outcome),
-            Some(_) => Err(Failure(Outcome { partition: Some(self.name(place.0)), ..outcome }.into())),
+            Some(_) => Err(self.failure_in(place.0, Failure(outcome.into()))),
         }
     }
 
     async fn send(&self, mut read: Read, items: u32, wait_max: Duration) -> Result<Outcome, OpError> {
         let (first_stop, permit) = self.router.admit_read(&mut read, &self.network, self.client, (items, 0))?;
-        let (awaited, now) = (Awaited(Mailbox::new(&self.holder)), Instant::now());
+        let (awaited, now) = (Awaited(self.gathering.mailbox_for_part()), Instant::now());
         let label = Label { line: 0, class: Class::Read, received: now.into_std() };
         let (reply, wait_ms) =
             (Reply { mailbox: awaited.0.clone(), label }, wait_max.min(self.deadline - now).as_millis() as u64);
@@ -133,7 +174,8 @@ impl Span {
         let places = tokens.into_iter().flat_map(|token| token.claimed_places(&self.network));
         let places = Vec::from_iter(places);
         let token = (!places.is_empty()).then(|| Token::new(&self.network, places));
-        let passed_over = passed_over.into_iter().map(|partition| self.name(partition)).collect();
-        Outcome { status: Status::Ok, token, passed_over, ..Outcome::default() }
+        let (passed_over, assurance) =
+            (self.names(passed_over), self.rests_on_overlap.load(Relaxed).then_some(Assurance::Overlap));
+        Outcome { status: Status::Ok, token, passed_over, assurance, ..Outcome::default() }
     }
 }

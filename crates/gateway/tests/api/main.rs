@@ -13,5 +13,6 @@ mod pulls;
 mod reading;
 mod removals;
 mod searches;
+mod spanning;
 mod streams;
 mod validators;

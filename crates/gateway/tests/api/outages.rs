@@ -356,8 +356,10 @@ fn a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark() {
             });
         }
         cluster.stop("late");
-        let read = cluster.send(&accepting(booking));
-        assert_eq!((at(&read, "/booking/state"), read.assurance), (json!("booked"), Some(Assurance::Overlap)));
+        for booking in [booking, json!({"op": "read_booking", "booking": key})] {
+            let read = cluster.send(&accepting(booking));
+            assert_eq!((at(&read, "/booking/state"), read.assurance), (json!("booked"), Some(Assurance::Overlap)));
+        }
         let rooms = cluster.send(&accepting(read_rooms(SHARED)));
         assert_eq!(at(&rooms, "/pending"), json!([]));
         assert!(at(&rooms, "/booked").as_array().unwrap().contains(&json!(room)));

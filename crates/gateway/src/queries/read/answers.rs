@@ -80,15 +80,7 @@ impl Read {
                 let (units, limit) =
                     (list.units.as_ref().and_then(|units| units.parse().ok()), list.limit.unwrap_or(PAGE_DEFAULT));
                 let page = app.list_bookings((ledger, &list.pools, units.as_ref()), start, limit as usize, at);
-                (outcome.bookings, outcome.next) = (
-                    Some(page.bookings),
-                    list.cursor_after(
-                        network,
-                        view.partition,
-                        page.next,
-                        view.shared.sides.after(ledger, view.partition),
-                    ),
-                );
+                (outcome.bookings, outcome.next) = (Some(page.bookings), self.list_cursor(list, page.next, view));
                 outcome.partition = Some(network.partition_name(view.partition).into());
             }
             (Operation::ReadAccount(read), _) => {

@@ -5,6 +5,7 @@
 //! read then has the partition told of the account, and goes on in it.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use chimera_inventory::View;
 use chimera_ops::limits::PAGE_DEFAULT;
@@ -25,12 +26,13 @@ impl Read {
     pub fn next_stop(&mut self, shared: &Shared, network: &Network) -> PartitionId {
         let Some(members) = self.home.members() else { return self.home };
         let own = self.only_ledger(network);
-        let lacks = |&ledger: &_| match own.filter(|_| !self.awaits_introduction) {
+        let lacks = |&ledger: &_| match own.filter(|_| self.awaits_introduction.is_none()) {
             Some(own) => own == ledger && !shared.is_shown(ledger, self.home),
             None if !shared.authority.is_gateway() => !shared.is_shown(ledger, self.home),
             None => !shared.sides.has(ledger, Known::Account, self.home),
         };
-        let mut bases = members.iter().copied().filter(lacks).map(|ledger| network.base_chain(ledger));
+        let is_fed = |&ledger: &_| !shared.sides.is_left(ledger);
+        let mut bases = members.iter().copied().filter(lacks).filter(is_fed).map(|ledger| network.base_chain(ledger));
         let Some(base) = bases.find(|&base| shared.runs(base)) else { return self.home };
         // The token may be that of a booking, or of others' business there. Only the base chain's latest state tells.
         if own.is_none() && self.has_seen_blocks() {
@@ -58,7 +60,7 @@ impl Read {
         }
         let next = self.next_stop(view.shared, view.network);
         if next != view.partition {
-            (self.is_fresh, self.barrier) = (self.awaits_introduction && next != self.home, None);
+            (self.is_fresh, self.barrier) = (self.awaits_introduction.is_some() && next != self.home, None);
             return Progress::Forward(next, self);
         }
         if let Some(owner) = self.owner(view).filter(|owner| !view.replica.app().covers(owner)) {
@@ -74,17 +76,27 @@ impl Read {
             };
         }
         let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
-        if is_open || self.awaits_introduction {
-            return match self.seek_introduction(view) {
-                Ok(()) => Progress::Wait(Read { is_fresh: true, awaits_introduction: true, ..self }),
+        if is_open || self.awaits_introduction.is_some() {
+            let since = *self.awaits_introduction.get_or_insert_with(Instant::now);
+            return match self.seek_introduction(since, view) {
+                Ok(()) => Progress::Wait(Read { is_fresh: true, ..self }),
                 Err(error) => Progress::Answer(Answer::error(None, error)),
             };
         }
-        let is_awaited =
-            self.only_ledger(view.network).is_some() && (self.has_seen_blocks() || !self.deliveries.is_empty());
+        let is_awaited = self.only_ledger(view.network).is_some()
+            && (self.has_seen_blocks() || !self.deliveries.is_empty() || self.lists_unheard_of_partition(view));
         match (self.nothing(view), &self.subject, self.side) {
             (Err(error), ..) => Progress::Answer(Answer::error(None, error)),
-            _ if is_awaited || (patient && self.follows()) => Progress::Wait(Read { is_fresh: true, ..self }),
+            (Ok(page), ..) if is_awaited || (patient && self.follows()) => {
+                // `now` must not move on to the end of the blocks that open the partition.
+                if let Subject::Other(op) = &mut self.subject
+                    && let Operation::Feed(feed) = &mut **op
+                    && !is_awaited
+                {
+                    feed.cursor = page.next;
+                }
+                Progress::Wait(Read { is_fresh: true, ..self })
+            }
             _ if self.lacks_contact => Progress::Answer(Answer::error(None, errors::behind())),
             (Ok(answer), &Subject::Pool { digest, .. }, Some(ledger)) => {
                 Progress::Untold(self, (ledger, digest), answer.into())
@@ -96,18 +108,15 @@ impl Read {
         }
     }
 
-    fn seek_introduction(&self, view: ReadView) -> Result<(), OpError> {
+    fn seek_introduction(&self, since: Instant, view: ReadView) -> Result<(), OpError> {
+        if let Some((ledger, reason)) = view.shared.introductions.refusal_since(self.home, since) {
+            let (ledger, partition) = (&view.network.ledger(ledger).name, view.network.partition_name(self.home));
+            return Err(errors::not_opened(ledger, &partition, reason));
+        }
         if !view.shared.seek_introduction(self.home, view.network) {
             return Err(shut_out(view.shared, self.home));
         }
-        match view.shared.introductions.refusal(self.home) {
-            Some((ledger, reason)) => Err(errors::not_opened(
-                &view.network.ledger(ledger).name,
-                &view.network.partition_name(self.home),
-                reason,
-            )),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// The answer of a partition that holds nothing.
@@ -136,8 +145,7 @@ impl Read {
                 answer.booking = Some(Booking { state, holds, expires_ms, cancel_until_ms, legs, on_revoke, terms });
             }
             Operation::ListBookings(list) => {
-                let opened = self.only_ledger(network).and_then(|ledger| view.shared.sides.after(ledger, home));
-                (answer.bookings, answer.next) = (Some(Vec::new()), list.cursor_after(network, home, None, opened));
+                (answer.bookings, answer.next) = (Some(Vec::new()), self.list_cursor(list, None, view));
                 answer.partition = Some(network.partition_name(home).into());
             }
             Operation::Feed(feed) => {

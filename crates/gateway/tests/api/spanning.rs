@@ -1,0 +1,80 @@
+//! A read without a partition accounts for each one, and is charged for each.
+
+use serde_json::{Value, json};
+
+use crate::admissions::{admit, settled};
+use crate::cluster::*;
+
+/// The account has booked a trip, whose token this gives, and a room alone.
+fn with_bookings() -> (Cluster, Value) {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    let stock =
+        json!({"op": "stock", "key": "own", "ledger": "hotel", "pool": "room", "units": "10", "partition": "hotel"});
+    cluster.commit(HOTEL, &stock);
+    cluster.commit(ACCOUNT, &room_alone("room"));
+    let token = at(&cluster.commit(ACCOUNT, &bundle("trip")), "/token");
+    (cluster, token)
+}
+
+fn find(key: &str) -> Value {
+    json!({"op": "read_booking", "booking": key})
+}
+
+fn assert_only_rail_is_hidden(cluster: &Cluster, token: &Value, code: &str) {
+    let (ask, feed) = (|op| cluster.post("agency", ACCOUNT, &op), json!({"op": "feed"}));
+    eventually("the room is found", || or_null(&ask(find("room")), "/booking/state") == "booked");
+    for op in
+        [find("trip"), with(find("room"), json!({"after": [token]})), with(feed.clone(), json!({"after": [token]}))]
+    {
+        eventually(&format!("{op} is {code}"), || at(&ask(op.clone()), "/error/code") == code);
+    }
+    let page = ask(feed);
+    assert_eq!((at(&page, "/changes/0/booking"), at(&page, "/passed_over")), (json!("room"), json!(["rail", SHARED])));
+}
+
+#[test]
+fn a_gateway_denies_no_booking_in_a_partition_that_it_does_not_run() {
+    let (mut cluster, token) = with_bookings();
+    cluster.start_gateway("agency", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    assert_only_rail_is_hidden(&cluster, &token, "partition_unavailable");
+
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec![SHARED.into()]));
+    assert_eq!(
+        settled(&cluster, "narrow", ACCOUNT, &json!({"op": "feed", "cursor": "now", "follow": true, "wait_ms": 300})),
+        "ok"
+    );
+}
+
+#[test]
+fn nor_in_one_that_has_removed_its_account() {
+    let (mut cluster, token) = with_bookings();
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    assert_only_rail_is_hidden(&cluster, &token, "unauthorized");
+}
+
+#[test]
+fn a_feed_starts_at_now_while_a_ledger_is_dark_and_its_follower_is_told_of_that_ledger() {
+    let (mut cluster, _) = with_bookings();
+    cluster.stop("r");
+    let start = cluster.send(&json!({"op": "feed", "cursor": "now", "wait_ms": 1_000}));
+    let feed = json!({"op": "feed", "cursor": at(&start, "/next"), "follow": true, "wait_ms": 500});
+    eventually("rail is passed over", || {
+        let page = cluster.send(&feed);
+        assert!(page.changes.iter().all(Vec::is_empty), "{page:?}");
+        page.passed_over.first().is_some_and(|name| name == "rail")
+    });
+}
+
+#[test]
+fn waiting_lookups_are_charged_for_each_partition() {
+    let (cluster, token) = with_bookings();
+    let ahead = format!("{}-1000000", token.as_str().unwrap().rsplit_once('-').unwrap().0);
+    let waiting = json!({"consistency": "local", "after": [ahead], "wait_ms": 3_000});
+    // These pages leave room for about 650 parts.
+    let pages = format!("{}\n", with(json!({"op": "feed", "limit": 1_021}), waiting.clone())).repeat(97);
+    let lookups = format!("{}\n", with(find("trip"), waiting)).repeat(400);
+    let answers = cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&(pages + &lookups))).into_body();
+    assert!(answers.matches("overloaded").count() >= 200, "{answers}");
+}
