@@ -1,5 +1,6 @@
 //! What a gateway sees of a booking's pools in one partition. It plans by the latest block, decided or not, since
-//! validators check a pull. It lets a booking be refused only if no block that may yet be dropped has the units.
+//! validators check a pull. It lets a booking be refused only if no block that may yet be dropped has the units, or
+//! has taken them off sale.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use crate::joint::headroom::{
 };
 use crate::joint::stays::are_apart;
 use crate::joint::trial;
-use crate::policy::policies::rules_digest;
+use crate::policy::policies::{Policy, rules_digest};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
@@ -96,7 +97,8 @@ impl Inventory {
     }
 
     /// What a booking of this partition could take, with the units of the booking that it replaces. An option that
-    /// breaks a rule has nothing, here or anywhere, and its pools are `None`. That goes by the chain's time.
+    /// breaks a rule has nothing, here or anywhere, and its pools are `None`. That goes by the decided time,
+    /// since the block that judges the booking may be earlier than an undecided one.
     pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
         let replaced = self.replaced_units(account, bundle);
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
@@ -112,7 +114,8 @@ impl Inventory {
                 supply.push(Some(units));
             }
             let side = self.side(choice.ledger).map(|side| &side.state);
-            if side.is_some_and(|side| side.broken_rule(bundle, (position, &numbers), side.pools.time_ms).is_some()) {
+            let now_ms = self.decided_time_ms(choice.ledger);
+            if side.is_some_and(|side| side.broken_rule(bundle, (position, &numbers), now_ms).is_some()) {
                 supply[start..].fill(None);
             }
         }
@@ -224,13 +227,31 @@ impl Inventory {
         }
     }
 
-    /// The units that a read shows as free or pending, but for those that are closed.
+    /// The units that a read shows as free or pending, but for those that are off sale both as decided and as last proposed.
     fn not_surely_booked(&self, side: &Side, pool: u32, now_ms: u64) -> Units {
-        if pool == UNKNOWN_POOL || side.pools.get(pool).is_retired() {
+        if pool == UNKNOWN_POOL {
             return Units::default();
         }
         let view = self.read_pool_by_digest(now_ms, side.ledger, &side.pools.digest(pool));
-        view.free.union(&view.pending).without(&side.summary.v2.policies.get_or_default(pool).closed)
+        if view.retired {
+            return Units::default();
+        }
+        let latest = side.summary.v2.policies.get_or_default(pool).closed;
+        let closed = self.decided_policy(side, pool).map(|decided| decided.closed.intersection(&latest));
+        view.free.union(&view.pending).without(&closed.unwrap_or_default())
+    }
+
+    fn decided_policy(&self, side: &Side, pool: u32) -> Option<&Policy> {
+        self.side(side.ledger)?.decided().summary.v2.policies.get(pool)
+    }
+
+    /// Whether the pool is shared, or will be again if the undecided blocks are dropped.
+    fn may_be_shared(&self, side: &Side, pool: u32) -> bool {
+        side.is_shared(pool) || self.decided_policy(side, pool).is_some_and(|policy| policy.rules.shared)
+    }
+
+    fn decided_time_ms(&self, ledger: LedgerId) -> u64 {
+        self.side(ledger).map_or(0, |side| side.decided().time_ms)
     }
 
     /// A pool's units for sale, unless there might be more once the recent blocks are settled or dropped.
@@ -269,7 +290,10 @@ impl Inventory {
         let mut sight = Sight { pullable: nothing.clone(), possible: nothing, transits: Vec::new() };
         for (at, found) in self.find_pools(bundle).enumerate() {
             let Some((side, pool)) = found.filter(|(side, _)| side.ledger == ledger) else { continue };
-            let Some(free) = side.shared_units(pool) else { continue };
+            if !self.may_be_shared(side, pool) {
+                continue;
+            }
+            let free = side.shared_units(pool).unwrap_or_default();
             sight.pullable[at] = free.without(&side.released_above(pool, self.height(None)));
             sight.possible[at] = free.union(&self.not_surely_booked(side, pool, now_ms));
             let transits = self.departures_of(side, pool).chain(self.acknowledged(ledger));
@@ -323,7 +347,7 @@ impl Inventory {
         {
             let numbers = SmallVec::<[u32; 16]>::from_iter(references.iter().map(|one| number_of(&side.pools, one)));
             let breaks_rule = side.broken_rule(bundle, (position, &numbers), side.pools.time_ms).is_some();
-            for pool in numbers.into_iter().filter(|&pool| side.is_shared(pool)) {
+            for pool in numbers.into_iter().filter(|&pool| self.may_be_shared(side, pool)) {
                 let listing = listings.entry(side.pools.digest(pool)).or_default();
                 listing.is_told = side.is_holder(home, pool);
                 listing.may_bar |= breaks_rule || side.cap_of(pool).is_some();
@@ -334,7 +358,7 @@ impl Inventory {
 
     /// The positions of a booking's shared pools on `ledger`.
     pub fn shared_pools(&self, bundle: &Bundle, ledger: LedgerId) -> Vec<usize> {
-        let is_shared = |(side, pool): (&Side, u32)| side.ledger == ledger && side.is_shared(pool);
+        let is_shared = |(side, pool): (&Side, u32)| side.ledger == ledger && self.may_be_shared(side, pool);
         self.find_pools(bundle)
             .enumerate()
             .filter(|(_, found)| found.is_some_and(is_shared))
@@ -355,7 +379,9 @@ impl Inventory {
     /// The first rule of its pools that a booking of one option breaks at this time.
     pub fn broken_rule(&self, bundle: &Bundle, now_ms: u64) -> Option<chimera_ops::Reason> {
         let (sides, numbers): (Vec<_>, Vec<_>) = self.find_pools(bundle).flatten().unzip();
-        sides.first().and_then(|side| side.broken_rule(bundle, (0, &numbers), now_ms.max(side.pools.time_ms)))
+        sides
+            .first()
+            .and_then(|side| side.broken_rule(bundle, (0, &numbers), now_ms.max(self.decided_time_ms(side.ledger))))
     }
 
     pub fn names_capped_pool(&self, bundle: &Bundle) -> bool {

@@ -278,6 +278,40 @@ fn units_of_a_block_that_may_be_voided_are_possible_but_not_pullable() {
 }
 
 #[test]
+fn units_that_only_an_undecided_block_takes_off_sale_are_possible() {
+    let order = |op| json!({"op": op, "key": "k", "ledger": "hotel", "pools": ["suite"]});
+    for op in [order("close"), order("retire"), with(order("set_rules"), "rules", json!({}))] {
+        let mut world = World::stocked();
+        world.stock("hotel", "suite", "0-3", "hotel");
+        set_rules(&mut world, &["suite"], json!({"shared": true}));
+        let (chain, bundle) = (world.chain("hotel"), compile(&by_air("a", json!({"pools": ["suite"], "count": 1}))).1);
+        let seen = |chain: &Chain| {
+            let sight = chain.app.sight(&bundle, HOTEL, 0);
+            (sight.pullable[1].len(), sight.possible[1].len())
+        };
+        let block = chain.joint(vec![chain.batch(std::slice::from_ref(&op))]);
+        assert_eq!(seen(chain), (0, 4), "{op}");
+        assert_ne!(chain.app.settled_supply(HOTEL, &PoolDigest::of("suite"), 0), Some(Units::default()), "{op}");
+        assert_eq!(chain.app.listings(&bundle, id("air+hotel")).len(), 1, "{op}");
+        chain.decide(&[HOTEL], block);
+        assert_eq!(seen(chain), (0, 0), "{op}");
+    }
+}
+
+#[test]
+fn the_time_of_an_undecided_block_ends_no_sale() {
+    let mut world = World::stocked();
+    let until_ms = world.main().time_ms + 60_000;
+    set_rules(&mut world, &["room"], json!({"shared": true, "sell_until_ms": until_ms}));
+    let (chain, bundle) = (world.main(), compile(&trip("a", 1)).1);
+    chain.time_ms = until_ms;
+    let block = chain.joint(vec![]);
+    assert!(chain.app.own_supply(ACCOUNT, &bundle)[0].is_some());
+    chain.decide(&[HOTEL, RAIL], block);
+    assert_eq!(chain.app.own_supply(ACCOUNT, &bundle)[0], None);
+}
+
+#[test]
 fn a_replacement_counts_on_the_units_of_the_held_one_that_it_ends() {
     let mut world = shared_world();
     world.send(trip("most", 7));
