@@ -233,7 +233,11 @@ impl Client {
                 return Ok(());
             }
             Status::Ok if request.op.is_read() => outcome.certificate = None,
-            _ => verifier.verify(outcome, Expected { account: account.as_deref(), ..request.into() })?,
+            _ => {
+                // One client may send for both an account and an operator.
+                let account = account.as_deref().filter(|_| request.op.operator().is_none());
+                verifier.verify(outcome, Expected { account, ..request.into() })?
+            }
         }
         if let Some(certificate) = outcome.certificate.as_ref().filter(|one| verifier.had_retired(one, sent)) {
             if !certificate.proof.as_ref().is_some_and(|proof| proof.header.draft.partition.is_opened()) {

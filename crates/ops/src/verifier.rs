@@ -42,7 +42,7 @@ pub struct Expected<'a> {
     pub op: Option<&'a Operation>,
     /// The least assurance that will do.
     pub assurance: Option<Assurance>,
-    /// The account whose outcome it must be, unless `op` is an operator's.
+    /// The account whose outcome it must be. An operator's `op` must name it.
     pub account: Option<&'a str>,
 }
 
@@ -172,8 +172,11 @@ impl ProvenBlock {
         if assurance == Some(Assurance::Full) && outcome.assurance == Some(Assurance::Overlap) {
             return Err(VerifyError::Overlap);
         }
-        let account = account.filter(|_| op.is_none_or(|op| op.operator().is_none()));
-        if account.is_some_and(|account| !matches!(&leaf.author, Author::Account(named) if named == account)) {
+        let concerns = |account: &str| match &leaf.author {
+            Author::Account(author) => author == account,
+            Author::Operator(_) => op.is_some_and(|op| names_account(op, account)),
+        };
+        if !account.is_none_or(concerns) {
             return Err(VerifyError::Account);
         }
         let answers = |op: &Operation| {
@@ -287,6 +290,7 @@ fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, 
     }
 }
 
+/// The pattern names every field, so that a new one doesn't compile until it is either barred or proven.
 fn is_plain_write(outcome: &Outcome) -> bool {
     matches!(
         outcome,
@@ -301,10 +305,41 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             bookings: None,
             account: None,
             pools: None,
+            options: None,
             changes: None,
             moves: None,
             next: None,
-            ..
+            // These go into the leaf, or are checked against the proof.
+            key: _,
+            partition: _,
+            status: _,
+            reason: _,
+            leg: _,
+            effect: _,
+            height: _,
+            index: _,
+            time_ms: _,
+            pruned_ms: _,
+            assurance: _,
+            holds: _,
+            expires_ms: _,
+            terms: _,
+            statement: _,
+            moved: _,
+            pages: _,
+            unsettled: _,
+            epoch: _,
+            more: _,
+            token: _,
+            certificate: _,
+            // These are the gateway's word.
+            line: _,
+            passed_over: _,
         }
     )
+}
+
+/// Whether an operator's operation is about this account. All that concern one have it in the same field.
+fn names_account(op: &Operation, account: &str) -> bool {
+    serde_json::to_value(op).is_ok_and(|fields| fields["account"] == account)
 }

@@ -36,7 +36,7 @@ pub struct Args {
     /// The operation that the outcome must answer
     #[arg(long, value_name = "FILE")]
     op: Option<PathBuf>,
-    /// The account whose outcome it must be. Keys are unique only within an account
+    /// The account whose outcome it must be, or which an operator's --op must name. Keys are unique only within an account
     #[arg(long, value_name = "NAME")]
     account: Option<String>,
     /// Also asks the network whether the booking still stands, and exits with 3 if it doesn't. Implies --fetch
