@@ -54,7 +54,12 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let Some((outcome, hold_ms)) = write.outcome.zip(write.op.hold_ms) else { continue };
         let sold = || hold.holds().iter().filter(|held| hold.op.keep(held.leg).is_none());
         // For each of the hold's pools, whether it may bar the extension, or else may not.
-        let by_offer = |bars| sold().map(move |held| offers_taken(hold, held).any(|offer| offer.is_some() == bars));
+        let is_kept_on_offer =
+            hold.holds().iter().any(|held| hold.op.keep(held.leg).is_some_and(|keep| keep.offer.is_some()));
+        let by_offer = |bars| {
+            let of_sold = sold().map(move |held| offers_taken(hold, held).any(|offer| offer.is_some() == bars));
+            of_sold.chain(is_kept_on_offer.then_some(bars))
+        };
         let by_rule = |bars| {
             sold().map(move |held| {
                 let mut possible = rules.between((held.ledger, held.pool), write.span());

@@ -7,6 +7,7 @@
 mod charters;
 mod older;
 mod revocations;
+mod terms;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

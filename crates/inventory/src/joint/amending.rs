@@ -76,7 +76,8 @@ impl Market<'_> {
             return Err((if was_revoked { Reason::Revoked } else { Reason::UnknownLeg }, Some(leg)));
         } else if booking.hold_until.0 > 0 {
             return Err((Reason::Unconfirmed, None));
-        } else if booking.amendments(&self.book.records, Ordinal::MAX).len() >= AMENDMENTS_MAX {
+        } else if self.amendments_used(&booking.amendments(&self.book.records, Ordinal::MAX), ledger) >= AMENDMENTS_MAX
+        {
             return Err((Reason::TooComplex, None));
         }
         let replacement = self.partner(&booking);
@@ -104,6 +105,12 @@ impl Market<'_> {
         let moment = (Var(self.book.summary.time_ms), Var(self.height), answer.index);
         self.record_amendment(&booking, &Amended { ledger, leg, moment, holds, waives: *waives, mark, reason });
         Ok(())
+    }
+
+    /// How many of a booking's amendments count against this ledger's allowance.
+    pub(super) fn amendments_used(&self, all: &[Amended<Var>], ledger: LedgerId) -> usize {
+        let by_ledger = self.book.summary.rules.counts_amendments_by_ledger();
+        all.iter().filter(|one| !by_ledger || one.ledger == ledger).count()
     }
 
     /// The caller moves the units.

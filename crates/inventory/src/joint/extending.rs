@@ -4,10 +4,11 @@
 //! unsettled, and a merge that voids the block brings the earlier deadline back.
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Effect, ExtendBody, Held, Reason, Verdict};
+use chimera_ops::{Effect, ExtendBody, Held, Reason, Units, Verdict};
+use chimera_types::LedgerId;
 
 use crate::joint::{Market, Permissions, Refusal};
-use crate::records::format::{Ordinal, Role};
+use crate::records::format::{Label, Ordinal, Role};
 use crate::records::live::{Live, why_not_live};
 use crate::state::events::Event;
 
@@ -38,7 +39,9 @@ impl Market<'_> {
         }
         let original = self.check_confirmation(permissions, &hold).map_err(|reason| (reason, None))?;
         let notes = hold.answer.trailer.legs;
-        let mut sold = hold.holds().iter().filter(|held| notes.kept >> held.leg & 1 == 0);
+        let judged = original.as_ref().filter(|_| self.book.summary.rules.offers_fix_holds_of_kept_legs());
+        let carried = notes.kept & !judged.map_or(0, |old| newly_offered(&hold, old));
+        let mut sold = hold.holds().iter().filter(|held| carried >> held.leg & 1 == 0);
         if let Some(refusal) = sold.find_map(|held| Some((self.limit_on(&hold, held, hold_ms)?, Some(held.leg)))) {
             return Err(refusal);
         }
@@ -70,4 +73,17 @@ impl Market<'_> {
         }
         gains
     }
+}
+
+/// The legs of a held replacement, as bits, whose units the original doesn't have on the same offer.
+fn newly_offered(hold: &Live, original: &Live) -> u8 {
+    fn units(booking: &Live, leg: u8) -> impl Iterator<Item = (LedgerId, Var, &Units)> {
+        booking.holds().iter().filter(move |held| held.leg == leg).map(|held| (held.ledger, held.pool, &held.units))
+    }
+    let is_carried = |new: &Label| {
+        let mut labels = original.answer.trailer.labels.iter();
+        labels.any(|old| old.offer == new.offer && units(original, old.leg).eq(units(hold, new.leg)))
+    };
+    let offered = hold.answer.trailer.labels.iter().filter(|label| label.offer.is_some() && !is_carried(label));
+    offered.fold(0, |bits, label| bits | 1 << label.leg)
 }

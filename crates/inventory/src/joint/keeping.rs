@@ -26,9 +26,8 @@ impl Market<'_> {
             if is_narrowed && let Some(reason) = side.unmet_minimum(holds) {
                 return Err((reason, Some(leg)));
             }
-            let (pools, offer) = (holds.iter().map(|held| held.pool.0 as u32), bundle.offer_for_kept(leg));
-            if (is_narrowed || offer.is_some())
-                && let Some(reason) = side.unmet_consent(pools, offer, self.book.summary.time_ms)
+            if (is_narrowed || bundle.offer_for_kept(leg).is_some())
+                && let Some(reason) = self.unmet_consent_to_keep(holds, (&kept, old), bundle)
             {
                 return Err((reason, Some(leg)));
             }
@@ -39,6 +38,30 @@ impl Market<'_> {
             }
         }
         Ok(kept)
+    }
+
+    /// A retired pool has lost its `offer_keys`, so the leg's others speak for it: those that are kept, or else the `rest`.
+    fn unmet_consent_to_keep(
+        &self,
+        holds: &[Held<Var>],
+        (kept, rest): (&Kept, &Live),
+        bundle: &Bundle,
+    ) -> Option<Reason> {
+        let (Held { leg, ledger, .. }, summary) = (&holds[0], &self.book.summary);
+        let offer = bundle.offer_for_kept(*leg);
+        let has_say =
+            |held: &&Held<Var>| !summary.rules.offers_outlast_retired_pools() || self.retired_ms(held).is_none();
+        let mut judges = Vec::from_iter(holds.iter().filter(has_say));
+        let was_offered = kept.labels.iter().any(|label| label.leg == *leg && label.offer.is_some());
+        if judges.is_empty() && (was_offered || offer.is_some()) {
+            let from = bundle.kept.iter().find(|keep| keep.leg == *leg).map(|keep| keep.from);
+            judges.extend(rest.holds().iter().filter(|held| Some(held.leg) == from).filter(has_say));
+            if judges.is_empty() {
+                return Some(Reason::OfferKeys);
+            }
+        }
+        let pools = judges.iter().map(|held| held.pool.0 as u32);
+        self.sides[self.slot(*ledger)].state.unmet_consent(pools, offer, summary.time_ms)
     }
 
     /// Completes an answer that has the units of the other legs.

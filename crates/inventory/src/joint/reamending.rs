@@ -53,7 +53,10 @@ impl Market<'_> {
             (None, Some(last)) => last.holds.is_empty() && booking.released >> change.leg & 1 == 0,
             (None, None) => false,
         };
-        if !is_due || booking.hold_until.0 > 0 || (!old.is_empty() && earlier.len() >= 2 * AMENDMENTS_MAX) {
+        if !is_due
+            || booking.hold_until.0 > 0
+            || (!old.is_empty() && self.amendments_used(&earlier, change.ledger) >= 2 * AMENDMENTS_MAX)
+        {
             return;
         }
         if let Some(open) = self.partner(&booking) {

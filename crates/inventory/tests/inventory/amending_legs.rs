@@ -124,6 +124,7 @@ fn only_a_standing_leg_of_its_own_ledger_in_a_permanent_booking_can_be_amended()
     assert_eq!((booked(&mut world), world.send(trip("never", 1)).reason), (["0-1,3", "0-1"].map(String::from), None));
     let reasons = Vec::from_iter((0..65).map(|n| world.send(reseat(&format!("n{n}"), "a", "seat", 8 + n % 2)).reason));
     assert_eq!((reasons[63], reasons[64]), (None, Some(Reason::TooComplex)));
+    assert_eq!(world.send(of_room(reseat("own", "a", "room", 9))).reason, None, "each ledger has its own allowance");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::amending_legs::{of_room, reseat};
 use crate::capping::{capped_world, restore_all};
 use crate::disaster::*;
+use crate::extending::extend;
 use crate::harness::*;
 use crate::keeping::rebook;
 use crate::pulling::set_rules;
@@ -139,6 +140,37 @@ fn a_kept_or_amended_leg_keeps_its_terms_and_a_part_of_it_needs_a_new_offer() {
     op["legs"].as_array_mut().unwrap().push(with(room, "offer", offer));
     world.send(op);
     assert_eq!(terms_of(&mut world, "e"), [(0, 2), (2, 3)]);
+}
+
+#[test]
+fn a_hold_that_keeps_a_leg_is_extended_unless_it_took_a_new_offer() {
+    let mut world = World::stocked();
+    demand_offers(&mut world, json!({}));
+    world.send(offered(trip("a", 2), 1, |_| {}));
+    world.send(with(rebook("whole", "a", json!({}), 5), "hold_ms", 3_000));
+    assert_eq!(world.send(extend("e1", "whole", 9_000)).effect, Some(Effect::Extended));
+    world.send(amend("cancel", "n", "whole"));
+    let part = with(rebook("part", "a", json!({"units": [1]}), 5), "hold_ms", 3_000);
+    assert_eq!(world.send(offered(part, 1, |quote| quote.hold_ms = Some(3_000))).reason, None);
+    assert_eq!(world.send(extend("e2", "part", 9_000)).reason, Some(Reason::OfferKeys));
+}
+
+#[test]
+fn a_retired_night_neither_bars_nor_waives_the_offer_for_a_shorter_stay() {
+    let nights = ["first", "second", "third"];
+    for kept in [&nights[..1], &nights[..2]] {
+        let (mut world, mut stay) = (World::stocked(), trip("a", 1));
+        nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-3", "hotel+rail"));
+        set_rules(&mut world, &nights, json!({"offer_keys": [secret(SIGNER).identity()]}));
+        stay["legs"][0]["pools"] = json!(nights);
+        world.send(offered(stay, 1, |_| {}));
+        world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["first"]}));
+        let cut = |key| rebook(key, "a", json!({"pools": kept}), 5);
+        let mut strange = cut("strange");
+        strange["legs"][0]["offer"] = sign(quote(&strange, &strange["legs"][0], 2), SIGNER + 1);
+        let reasons = [cut("bare"), strange, offered(cut("b"), 2, |_| {})].map(|op| world.send(op).reason);
+        assert_eq!(reasons, [Some(Reason::OfferKeys), Some(Reason::OfferKeys), None], "{kept:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,20 @@
+//! What [`Rules::V5`] changes about a supplier's terms after the sale.
+
+use crate::Rules;
+
+impl Rules {
+    /// Each ledger has its own allowance of a booking's amendments. Before, a partner could use up all of them.
+    pub fn counts_amendments_by_ledger(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// An offer for a kept leg fixes the time of its hold, like any other offer.
+    pub fn offers_fix_holds_of_kept_legs(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// A retired pool, which has lost its rules, neither bars nor waives the offer that keeping part of a leg takes.
+    pub fn offers_outlast_retired_pools(self) -> bool {
+        self >= Rules::V5
+    }
+}
