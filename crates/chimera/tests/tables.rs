@@ -247,3 +247,20 @@ fn a_written_inventory_is_read_as_it_was() {
     let read = inventory(&write_inventory(&NETWORK, "hotel", &lots).unwrap());
     assert_eq!(read, Ok(pools.map(|pool| format!("0|{pool}|10-1999|0")).into()));
 }
+
+#[test]
+fn a_row_that_is_only_for_one_command_is_passed_over_by_the_other() {
+    let lot = |units: &str| {
+        [(NETWORK.base_chain(0), chimera_ops::Lot { pool: "Room".into(), units: units.parse().unwrap() })]
+    };
+    let (file, [both, stocked, reopened]) = (tempfile::NamedTempFile::new().unwrap(), ["0-1", "2-3", "4-5"].map(lot));
+    let sections = [(None, &both[..]), (Some(Step::Import), &stocked), (Some(Step::Reopen), &reopened)];
+    std::fs::write(&file, write_inventory_for(&NETWORK, "hotel", &sections).unwrap()).unwrap();
+    let units = |step| {
+        let rows = parse_inventory_for(step, &Source::read(file.path()).unwrap(), &NETWORK).unwrap();
+        Vec::from_iter(rows.iter().map(|row| row.units.to_string()))
+    };
+    assert_eq!([Step::Import, Step::Reopen].map(units), [["0-1", "2-3"], ["0-1", "4-5"]]);
+    let error = inventory(b"ledger,pool,units,partition,only_for\nhotel,Room,0-1,hotel,stock").unwrap_err();
+    assert!(error.contains("write import, reopen or nothing"), "{error}");
+}

@@ -1,7 +1,8 @@
 //! A replica's part in the recovery of a ledger that has lost too many disks to decide anything.
 //!
 //! The ledger's validators sign, by hand and outside any ballot, the decision of one handover block on top of the highest
-//! polka, or of that polka's own block if it is a handover. Nothing here runs unless an operator's command calls it.
+//! polka, or of that polka's own block if it is a handover. If evidence shows that other blocks were decided in place of the
+//! last ones, it follows the block before those. Nothing here runs unless an operator's command calls it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -49,6 +50,21 @@ pub struct Anchor {
     pub ballot: Ballot,
     /// The highest polka and decision, for a signer that hasn't seen them.
     pub quorums: Vec<Quorum>,
+    /// The undecided blocks beyond this one that evidence has refuted, the last first. A plan's file has them at its end.
+    #[borsh(skip)]
+    pub refuted: Vec<(Height, Hash)>,
+}
+
+impl Anchor {
+    /// The last block that would be kept if there were no evidence.
+    pub fn tip(&self) -> (Height, Hash) {
+        self.refuted.first().copied().unwrap_or((self.height, self.block))
+    }
+
+    /// Whether it may drop a block on which a signer is locked. All then sign as if their disks were lost, and none is a witness.
+    pub fn overrides_locks(&self) -> bool {
+        self.given_up.is_some() || !self.refuted.is_empty()
+    }
 }
 
 /// What a validator makes of a recovery's handover, before it is given that.
@@ -65,25 +81,38 @@ pub enum Fit {
     Overtaken,
     /// Another handover has ended the epoch.
     Rivalled,
-    /// It is overtaken only by blocks that are missing, or lie beyond such.
-    UnlessMissing {
+    /// It is overtaken only by blocks that a plan can do without.
+    Unless {
+        /// Some are missing, or lie beyond such.
+        missing: bool,
+        /// The last of those that it has, and doesn't know to be decided.
+        undecided: Option<Hash>,
         has_signed: bool,
     },
 }
 
 impl Fit {
-    /// What it means for a plan that gives up missing blocks, or doesn't.
-    pub fn for_plan(self, gives_up: bool) -> Fit {
+    /// What it means for the plan with this anchor.
+    pub fn for_plan(self, anchor: &Anchor) -> Fit {
+        let is_refuted = |block| anchor.refuted.iter().any(|&(_, refuted)| refuted == block);
         match self {
-            Fit::UnlessMissing { .. } if !gives_up => Fit::Overtaken,
-            Fit::UnlessMissing { has_signed: true } => Fit::Signed,
-            Fit::UnlessMissing { has_signed: false } => Fit::Fits,
+            Fit::Unless { missing: true, .. } if anchor.given_up.is_none() => Fit::Overtaken,
+            Fit::Unless { undecided: Some(block), .. } if !is_refuted(block) => Fit::Overtaken,
+            fit => fit.at_best(),
+        }
+    }
+
+    /// The same for a plan that does without all those blocks.
+    pub fn at_best(self) -> Fit {
+        match self {
+            Fit::Unless { has_signed: true, .. } => Fit::Signed,
+            Fit::Unless { has_signed: false, .. } => Fit::Fits,
             fit => fit,
         }
     }
 }
 
-/// With `kept`, only the blocks up to that one count, since missing ones are given up. A lock whose block damage
+/// With `kept`, only the blocks up to that one count, since the others are given up or refuted. A lock whose block damage
 /// has taken doesn't count, just as when this validator signs.
 pub(crate) fn fit(facts: Facts, set: SetId, header: &Header, kept: Option<(Height, Hash)>, has_lost_lock: bool) -> Fit {
     let (Facts { cx, chain, voter, .. }, ledger, block) = (facts, set.ledger, header.hash());
@@ -196,12 +225,26 @@ pub(crate) fn anchor_at(facts: Facts, ledger: LedgerId, node: &Node) -> Result<A
         next_set,
         ballot,
         quorums,
+        refuted: Vec::new(),
     })
+}
+
+/// The same anchor without its blocks from this height on, which must be undecided.
+pub(crate) fn cut(facts: Facts, ledger: LedgerId, whole: Anchor, from: Height) -> Result<Anchor, String> {
+    let (mut chain, mut refuted) = (facts.chain.tree().chain(ledger, &whole.block).peekable(), Vec::new());
+    while let Some(node) = chain.next_if(|node| node.height() >= from) {
+        refuted.push((node.height(), node.hash));
+    }
+    let last = chain.next().filter(|_| from > whole.decided).ok_or("the plan would drop a block that is decided")?;
+    let (given_up, quorums) = (whole.given_up, whole.quorums.clone());
+    Ok(Anchor { given_up, quorums, refuted, ..anchor_at(facts, ledger, last)? })
 }
 
 /// The block of the plan's anchor, if that is this replica's `own` too.
 pub(crate) fn confirm<'a>(facts: Facts<'a>, own: &Anchor, planned: &Anchor) -> Result<&'a Node, String> {
-    if (own.block, &own.ballot.sets, &own.next_set) != (planned.block, &planned.ballot.sets, &planned.next_set) {
+    if (own.block, &own.ballot.sets, &own.next_set) != (planned.block, &planned.ballot.sets, &planned.next_set)
+        || own.refuted != planned.refuted
+    {
         let (planned, own) = (planned.height, own.height);
         return Err(format!("the plan keeps a block at height {planned}, and this validator one at {own}"));
     }

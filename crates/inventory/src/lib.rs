@@ -43,10 +43,12 @@ mod storage;
 mod views;
 
 pub use crate::config::{Config, HOT_CHUNKS_DEFAULT, SNAPSHOT_WORK_DEFAULT};
-pub use crate::evidence::dossier::{Dossier, Endorsement};
+pub use crate::evidence::dossier::{Dossier, Endorsement, Whole};
 pub use crate::evidence::examining::{Appraisal, Edge, Flaw};
 pub use crate::evidence::facts::Facts;
 pub use crate::evidence::gateway::GatewayLog;
+pub use crate::evidence::pages::Doubtful;
+pub use crate::evidence::refuting::Refutation;
 pub use crate::evidence::weighing::{Restoration, Restored, weigh};
 pub use crate::executor::export::{Export, ExportVersion};
 pub use crate::inventory::Inventory;

@@ -204,7 +204,12 @@ impl<'a> Role<'a> {
         }
         let passed = ordinary().filter(|(_, one_b)| leap.is_some_and(|over| world.named(over).hash == one_b.block));
         let proof: Facts = passed.map(|(p, _)| facts::decision(ledger, p)).sum();
-        let sign = |(highest, needs): (_, Facts)| {
+        let cut = world.scenario.cut.filter(|cut| world.named(cut.recovery).hash == *block);
+        let refutations = ordinary().filter_map(|(p, one_b)| {
+            let cut = cut.filter(|cut| world.conflict(ledger, &one_b.block, &world.named(cut.dropped).hash))?;
+            Some(((None, if cut.proof == Kind::TwoA { facts::decision(ledger, p) } else { world.full_polka(p) }), true))
+        });
+        let sign = |((highest, needs), is_refuted): ((_, Facts), bool)| {
             let (mut next, epoch) = (local.clone(), ballot.sets[0].epoch);
             let ending = Ending {
                 epoch,
@@ -212,7 +217,7 @@ impl<'a> Role<'a> {
                 block: *block,
                 highest,
                 decided: 0,
-                is_lost: is_lost || leap.is_some(),
+                is_lost: is_lost || leap.is_some() || is_refuted,
                 abandon: false,
             };
             // It regains its standing only for an epoch that this very block begins.
@@ -221,7 +226,8 @@ impl<'a> Role<'a> {
             }
             next.acceptor.end_epoch(ledger, &ending).then_some((Step::Vote(Kind::TwoA, proposal), needs | proof, next))
         };
-        polkas.chain(anchor.is_none().then_some((None, 0))).filter_map(sign).collect()
+        let plain = polkas.chain(anchor.is_none().then_some((None, 0))).map(|ground| (ground, false));
+        plain.chain(refutations).filter_map(sign).collect()
     }
 
     fn has_marker(&self, ledger: LedgerId, block: &Hash) -> bool {

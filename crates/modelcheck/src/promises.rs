@@ -15,6 +15,8 @@ pub enum Promise {
     NoFork,
     /// No ledger decides two handovers to one epoch, or conflicting blocks in its last epoch. Earlier blocks may be lost.
     OneLine,
+    /// No recovery drops a block as refuted that its ledger has decided, or ever decides.
+    CutsOnlyUndecided,
     /// A block with a `full` certificate is never void.
     FullStands,
     /// A block with an `overlap` certificate is never void.
@@ -34,6 +36,7 @@ impl Promise {
             let claims = match self {
                 Promise::NoFork => return forks(world, node),
                 Promise::OneLine => return rivals(world, node),
+                Promise::CutsOnlyUndecided => return false_cuts(world, node),
                 Promise::ImportsAreTrue if node.content != Content::FalseImport => return Vec::new(),
                 Promise::ImportsAreTrue => {
                     return decisions(world, |ledger, block| world.extends(ledger, block, &node.hash));
@@ -76,6 +79,12 @@ fn forks(world: &World, node: &Node) -> Vec<Facts> {
         facts::product([for_it, against])
     };
     world.ledgers().iter().flat_map(on).collect()
+}
+
+fn false_cuts(world: &World, node: &Node) -> Vec<Facts> {
+    let Some(cut) = world.scenario.cut.filter(|cut| cut.dropped == node.name) else { return Vec::new() };
+    let recovered = decisions(world, |_, block| *block == world.named(cut.recovery).hash);
+    facts::product([recovered, decisions(world, |ledger, block| world.extends(ledger, block, &node.hash))])
 }
 
 fn rivals(world: &World, node: &Node) -> Vec<Facts> {

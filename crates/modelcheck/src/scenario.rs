@@ -1,6 +1,6 @@
 //! How a scenario is written. Lists are words in a string. Ledgers are `A` and `B`, and `A1` is A's second set.
 
-use chimera_types::{Ballot, LedgerId, SetId};
+use chimera_types::{Ballot, Kind, LedgerId, SetId};
 
 use crate::Promise;
 
@@ -33,6 +33,15 @@ pub(crate) struct Sketch {
     pub content: Content,
 }
 
+/// A recovery that drops a block with a polka, and that all sign as if their disks were lost.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Cut {
+    pub recovery: &'static str,
+    pub dropped: &'static str,
+    /// The quorum for a rival block that a signer must see.
+    pub proof: Kind,
+}
+
 #[derive(Debug, Clone, Default)]
 pub struct Scenario {
     pub(crate) sets: Vec<(SetId, Vec<&'static str>)>,
@@ -47,6 +56,7 @@ pub struct Scenario {
     pub(crate) witnesses: Vec<&'static str>,
     /// The proposals that are signed by hand, as recoveries.
     pub(crate) recoveries: Vec<usize>,
+    pub(crate) cut: Option<Cut>,
     pub(crate) blocks: Vec<Sketch>,
     pub(crate) proposals: Vec<(Ballot, &'static str)>,
     /// The promises that no schedule may break.
@@ -106,6 +116,10 @@ impl Scenario {
         self = self.ballot(0, is_shared.into(), set, blocks);
         self.recoveries.extend(first..self.proposals.len());
         Scenario { witnesses: witnesses.split_whitespace().collect(), ..self }
+    }
+
+    pub fn cutting(self, recovery: &'static str, dropped: &'static str, proof: Kind) -> Scenario {
+        Scenario { cut: Some(Cut { recovery, dropped, proof }), ..self }
     }
 
     /// A block with a parent on each of its ledgers, like `A:origin B:X`. `B:origin1` begins a side under B1.

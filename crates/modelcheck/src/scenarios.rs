@@ -1,7 +1,11 @@
 //! The scenarios. Four validators with one Byzantine is the least that has quorums with different correct members.
 //! Where only a replica's gates are in question, one validator stands for a whole ledger.
 
-use crate::Promise::{FullStands, ImportsAreTrue, NoFork, OneLine, OverlapStands, TrueOpenings, VerdictStands};
+use chimera_types::Kind;
+
+use crate::Promise::{
+    CutsOnlyUndecided, FullStands, ImportsAreTrue, NoFork, OneLine, OverlapStands, TrueOpenings, VerdictStands,
+};
 use crate::Scenario;
 
 pub type Entry = (&'static str, fn() -> Scenario);
@@ -24,6 +28,8 @@ pub const QUICK: &[Entry] = &[
     ("recovery", recovery),
     ("recovery-with-one-witness", recovery_with_one_witness),
     ("recovery-with-a-liar", recovery_with_a_liar),
+    ("refuted-block", refuted_block),
+    ("block-refuted-by-a-polka", block_refuted_by_a_polka),
     ("joint-recovery", joint_recovery),
     ("recovery-amid-handover", recovery_amid_handover),
     ("leap", leap),
@@ -290,6 +296,29 @@ fn recovery_with_one_witness() -> Scenario {
 
 fn recovery_with_a_liar() -> Scenario {
     recovering("r s", "p q").byzantine("q").breaks(&[NoFork])
+}
+
+/// R drops X on the strength of a quorum for its rival Z, which may be older or newer.
+fn refuting(proof: Kind) -> Scenario {
+    let sets = Scenario::default().set("A0", "p q r s").set("A1", "p q r s").wiping("r s");
+    sets.block("X", "A:origin")
+        .block("Z", "A:origin")
+        .block("R", "A:origin")
+        .handing_over_to("A1")
+        .ballot(0, 0, "A0", "Z")
+        .ballot(1, 0, "A0", "X")
+        .ballot(2, 0, "A0", "Z")
+        .recovering("A0", "R", "p q")
+        .cutting("R", "X", proof)
+}
+
+/// Z is lost although every quorum has a witness, so such a plan counts on none.
+fn refuted_block() -> Scenario {
+    refuting(Kind::TwoA).keeps(&[CutsOnlyUndecided]).breaks(&[NoFork]).reaches("A:Z A:R")
+}
+
+fn block_refuted_by_a_polka() -> Scenario {
+    refuting(Kind::OneB).breaks(&[CutsOnlyUndecided])
 }
 
 /// H hands over, and may have been decided and built on before the loss. Z is its rival.

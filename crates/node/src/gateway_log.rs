@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use chimera_consensus::Record;
-use chimera_inventory::{Dossier, Endorsement, GatewayLog};
+use chimera_inventory::{Dossier, Endorsement, GatewayLog, Whole};
 use chimera_store::Store;
-use chimera_types::{Disk, Height, Manifest, Network, PartitionId};
+use chimera_types::{Disk, Manifest, Network, PartitionId};
 
 use crate::owner;
 
@@ -15,7 +15,7 @@ use crate::owner;
 pub fn read_gateways_store(
     path: &Path,
     (network, partition): (&Arc<Network>, PartitionId),
-    kept: Height,
+    kept: Whole,
 ) -> Result<(Dossier, Vec<String>)> {
     owner::check(path, network.id(), &network.partition_name(partition), None)?;
     let (mut store, mut log, mut listed) = (Store::open_read_only(path)?, GatewayLog::default(), Vec::new());

@@ -6,6 +6,7 @@
 
 mod charters;
 mod older;
+mod recovery;
 mod revocations;
 mod terms;
 

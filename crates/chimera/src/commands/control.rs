@@ -24,7 +24,7 @@ use super::output::{counted, failure, print_json, printable, show};
 use super::target::{Connection, Operator, announce_key};
 use super::{catalog, manifest};
 use crate::tables::parse_time_ms;
-use crate::tables::{Columns, Source, parse_inventory};
+use crate::tables::{Columns, Source, Step, parse_inventory_for};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("which").required(true).multiple(true).args(["pools", "prefix", "containing"])))]
@@ -212,7 +212,8 @@ fn portions(units: Units) -> Vec<Units> {
 async fn close_listed(source: &Source, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
     let (connection, ledger, key) = by.connect().await?;
     let keys = Keys { key, is_known: by.has_key() };
-    let (rows, mut alike) = (parse_inventory(source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
+    let (rows, mut alike) =
+        (parse_inventory_for(Step::Reopen, source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
     if let Some(row) = rows.iter().find(|row| connection.network.ledger(row.ledger).name != ledger) {
         bail!("row {} is of another ledger than {ledger}", row.number);
     }

@@ -170,6 +170,12 @@ impl Source {
         remarks.extend(
             problems.iter().map(|(problem, count)| format!("Certificates that are ignored, since {problem}: {count}.")),
         );
+        let (certified, others): (Vec<_>, Vec<_>) =
+            certified.into_iter().partition(|(at, _)| edges.parts.contains_key(at));
+        for (partition, _) in others {
+            let name = network.partition_name(partition);
+            remarks.push(format!("Its certificates of {name} are ignored, since the plan has no such partition."));
+        }
         dossiers.extend(certified);
         Ok(dossiers)
     }
@@ -197,6 +203,13 @@ impl Edges {
         Edges { ledger, parts: parts.into_iter().map(edge).collect() }
     }
 
+    /// The same for one part, as if its evidence had refuted no block.
+    pub fn before_refutation(ledger: LedgerId, partition: PartitionId, part: &Part) -> Edges {
+        let mut edges = Edges::of(ledger, [(&partition, part)]);
+        edges.parts.values_mut().for_each(|edge| edge.block = part.anchor.tip().1);
+        edges
+    }
+
     /// Verifies the dossiers on this validator, and takes out of them what proves nothing.
     pub fn examine(
         &self,
@@ -207,7 +220,8 @@ impl Edges {
         for (&partition, &edge) in &self.parts {
             let mut dossiers = all.remove(&partition).unwrap_or_default();
             let (found, dossiers) = runner.on(partition, move |replica, _| {
-                (replica.app().examine(edge, replica.sets(), &mut dossiers), dossiers)
+                let sets = replica.sets().clone();
+                (replica.app_mut().examine(edge, &sets, &mut dossiers), dossiers)
             })?;
             let (facts, own) = found.context(GONE)?;
             facts.add_units_to(&mut contested);
@@ -226,8 +240,9 @@ impl Edges {
         Ok((all_facts, appraisals))
     }
 
-    /// Reads and verifies the sources, and prints what each was worth. Returns the papers that signers need.
-    pub fn gather(&self, runner: &Runner, sources: &[Source]) -> Result<(Dossiers, AllFacts)> {
+    /// Reads and verifies the sources. Returns the papers that signers need, what they prove, and in words what each
+    /// source was worth.
+    pub fn gather(&self, runner: &Runner, sources: &[Source]) -> Result<(Dossiers, AllFacts, Vec<String>)> {
         let (network, mut all, mut reports) = (&runner.network, Dossiers::new(), Vec::new());
         for source in sources {
             let (mut remarks, mut places) = (Vec::new(), Vec::new());
@@ -238,26 +253,26 @@ impl Edges {
             }
             reports.push((source, remarks, places));
         }
-        let (facts, appraisals) = self.examine(runner, &mut all)?;
+        let ((facts, appraisals), mut words) = (self.examine(runner, &mut all)?, Vec::new());
         for (source, mut remarks, places) in reports {
             remarks.extend(
                 places.iter().flat_map(|&(partition, at)| in_words(network, partition, &appraisals[&partition][at])),
             );
             if !remarks.is_empty() {
-                println!("Evidence in {}:\n  {}\n", source.path.display(), remarks.join("\n  "));
+                words.push(format!("Evidence in {}:\n  {}", source.path.display(), remarks.join("\n  ")));
             }
         }
         for (&partition, &edge) in &self.parts {
             if runner.on(partition, move |replica, _| replica.app().is_restoring_at(edge))? {
-                println!(
+                words.push(format!(
                     "The last recovery has not finished restoring bookings in {}, and this plan takes its place. Make sure that \
-                     its plan is among the --evidence.\n",
+                     its plan is among the --evidence.",
                     network.partition_name(partition)
-                );
+                ));
             }
         }
         all.values_mut().for_each(|own| own.retain(|dossier| !dossier.is_empty()));
-        Ok((all, facts))
+        Ok((all, facts, words))
     }
 }
 

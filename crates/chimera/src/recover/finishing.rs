@@ -70,10 +70,10 @@ fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
 /// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators. Returns whether
 /// it has left already.
 fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &Header) -> Result<bool> {
-    let (set, gives_up, mut has_left) = (&part.set, part.anchor.given_up.is_some(), false);
+    let (set, mut has_left) = (&part.set, false);
     persist(|| {
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
-        let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit.for_plan(gives_up)) } else { None };
+        let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit.for_plan(&part.anchor)) } else { None };
         let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let (any, who) =
             (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));

@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::Anchor;
 use chimera_consensus::witnesses::{Loss, is_quorum};
 use chimera_inventory::{
-    Approved, Audit, Census, Dossier, Facts, Page, Recovery, Repair, Restoration, Restored, Tail, reconcile, weigh,
+    Approved, Audit, Census, Dossier, Doubtful, Facts, Page, Recovery, Refutation, Repair, Restoration, Restored, Tail,
+    reconcile, weigh,
 };
 use chimera_node::{Existing, PRIVATE, PUBLIC, write_file};
 use chimera_ops::Lot;
@@ -18,7 +19,7 @@ use chimera_types::{
 };
 
 use crate::commands::output::{pool_and_units, printable};
-use crate::tables::write_inventory;
+use crate::tables::{Step, write_inventory, write_inventory_for};
 
 pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
 pub const LACKS_CHARTER: &str = "a partner whose charter is not in charters.json beside the genesis";
@@ -79,7 +80,7 @@ pub type AllFacts = BTreeMap<PartitionId, Facts>;
 impl PlanFile {
     pub fn read(path: &Path, network: &Network) -> Result<PlanFile> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let file = bytes.strip_prefix(HEADING).and_then(|rest| borsh::from_slice::<PlanFile>(rest).ok());
+        let file = bytes.strip_prefix(HEADING).and_then(PlanFile::decode);
         let file = file.with_context(|| format!("{} is not a recovery plan of this release", path.display()))?;
         let plan = &file.plan;
         ensure!(plan.network == network.id(), "{} is for another network", path.display());
@@ -92,7 +93,7 @@ impl PlanFile {
         let is_sound = |part: &Part| {
             part.set.id.ledger == plan.ledger
                 && (part.loss == Loss::Nothing) == (Loss::of(&part.set, &part.witnesses, &[]) == Loss::Nothing)
-                && (part.anchor.given_up.is_none() || part.witnesses.is_empty())
+                && (!part.anchor.overrides_locks() || part.witnesses.is_empty())
                 && part.anchor.ballot.sets == [part.set.id]
                 && part.anchor.next_set.as_ref().is_none_or(|next| *next == part.next_set && plan.is_preliminary)
                 && (!plan.is_preliminary || part.repair == Repair::default())
@@ -110,8 +111,22 @@ impl PlanFile {
         Ok(file)
     }
 
+    /// Each part's refuted blocks come last, and only if it has any, so that the plans of 0.4.0 are still evidence.
+    fn decode(mut bytes: &[u8]) -> Option<PlanFile> {
+        let mut file = PlanFile::deserialize(&mut bytes).ok()?;
+        while !bytes.is_empty() {
+            let (partition, refuted): (PartitionId, _) = BorshDeserialize::deserialize(&mut bytes).ok()?;
+            file.plan.parts.get_mut(&partition)?.anchor.refuted = refuted;
+        }
+        Some(file)
+    }
+
     pub fn write(&self, path: &Path, existing: Existing) -> Result<()> {
-        write_file(path, &[HEADING, &encode(self)].concat(), PRIVATE, existing)
+        let mut bytes = [HEADING, &encode(self)].concat();
+        for (partition, part) in self.plan.parts.iter().filter(|(_, part)| !part.anchor.refuted.is_empty()) {
+            bytes.extend(encode(&(partition, &part.anchor.refuted)));
+        }
+        write_file(path, &bytes, PRIVATE, existing)
     }
 
     pub fn approved(&self, network: &Network, partition: PartitionId) -> Result<Approved> {
@@ -152,7 +167,14 @@ pub fn compare(
     }
     let doubtful = parts.iter().filter(|(_, part)| part.loss.puts_units_in_doubt()).map(|(&partition, _)| partition);
     let mut audit = reconcile(network, sides, base, &doubtful.collect());
-    let restoration = weigh(facts, base, &mut audit);
+    let mut restoration = weigh(facts, base, &mut audit);
+    // The ledger may have left a partition, or have lost its consent to a partner. No stock is taken there.
+    let (home, Doubtful { units, closed, .. }) = (&sides[&base], &mut restoration.doubtful);
+    for (partition, _) in [&mut audit.off_sale, units, closed].into_iter().flatten() {
+        if !home.allows(network, *partition) {
+            *partition = base;
+        }
+    }
     Ok((audit, restoration))
 }
 
@@ -160,9 +182,19 @@ pub fn unit_count(lots: &[(PartitionId, Lot)]) -> u64 {
     lots.iter().map(|(_, lot)| lot.units.len() as u64).sum()
 }
 
+pub fn doubtful_count(Doubtful { units, closed, .. }: &Doubtful) -> u64 {
+    unit_count(units) + unit_count(closed)
+}
+
 pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit, restoration: &Restoration) -> Result<[Vec<u8>; 4]> {
-    let write = |lots| write_inventory(network, &network.ledger(ledger).name, lots);
-    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?, write(&restoration.doubtful)?])
+    let (name, Doubtful { units, closed, between }) = (&network.ledger(ledger).name, &restoration.doubtful);
+    let write = |lots| write_inventory(network, name, lots);
+    let doubtful = write_inventory_for(
+        network,
+        name,
+        &[(None, units), (Some(Step::Import), closed), (Some(Step::Reopen), between)],
+    );
+    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?, doubtful?])
 }
 
 pub fn list_paths(plan: &Path) -> [PathBuf; 4] {
@@ -184,6 +216,17 @@ impl Part {
     /// Whether it decides a handover that lost blocks may have replaced. The next set must then be no witness.
     pub fn may_have_dropped_handover(&self) -> bool {
         self.anchor.next_set.is_some() && !self.is_witnessed()
+    }
+
+    /// Whether the evidence shows that its last blocks were never decided, or that witnesses are wrong. A chain that still
+    /// has a quorum may only have gone on meanwhile.
+    pub fn is_refuted_by(&self, Refutation { replaced_from, lacks_block, lacks_committed_block }: Refutation) -> bool {
+        let hides_block = match self.loss {
+            Loss::Nothing => lacks_block,
+            Loss::SoloBlocks => lacks_committed_block,
+            Loss::AnyBlock => false,
+        };
+        self.is_stuck() && (hides_block || replaced_from.is_some())
     }
 
     /// Whether too few can vote for the ledger to decide anything here.
@@ -247,6 +290,11 @@ impl Plan {
                      a unit that one of their bookings has, that unit is booked twice.",
                     anchor.decided
                 )));
+            }
+            if let Some((last, _)) = anchor.refuted.first() {
+                println!(
+                    "  It drops the blocks up to height {last}, since the evidence shows that others were decided."
+                );
             }
             if anchor.passed > 0 {
                 println!("  Changes of validators that were among those, and that stand: {}.", anchor.passed);

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use chimera_inventory::{Census, Repair};
 use chimera_node::{Replica, Shown};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, PartitionId};
 
 use super::evidence::Edges;
-use super::plan::{Part, Plan, PlanFile, compare, due_after, lists, unit_count};
+use super::plan::{Part, Plan, PlanFile, compare, doubtful_count, due_after, lists, unit_count};
 use super::runner::{Canvasser, Runner};
 
 const ADVICE: &str = "install the latest directory, or else make a new plan on another validator";
@@ -24,6 +24,20 @@ pub fn ensure_next_set_is_due(runner: &Runner, plan: &Plan, part: &Part) -> Resu
         let is_due = planned == due_after(&set, replica.sets())?;
         is_due.then_some(()).ok_or("the plan hands over to other validators than the base chain".into())
     })
+}
+
+/// A signer gives up its lock on a block only if it has itself seen the proof that another was decided.
+pub fn ensure_dropped_blocks_are_refuted(runner: &Runner, file: &PlanFile, partition: PartitionId) -> Result<()> {
+    let part = &file.plan.parts[&partition];
+    let Some(&(first, _)) = part.anchor.refuted.last() else { return Ok(()) };
+    let mut evidence = [(partition, file.evidence.get(&partition).cloned().unwrap_or_default())].into();
+    let (facts, _) = Edges::before_refutation(file.plan.ledger, partition, part).examine(runner, &mut evidence)?;
+    ensure!(
+        facts[&partition].refutation.replaced_from.is_some_and(|from| from <= first),
+        "the plan drops blocks of {} that its evidence doesn't refute; {ADVICE}",
+        runner.network.partition_name(partition)
+    );
+    Ok(())
 }
 
 fn ensure_no_side_is_omitted(shown: &Shown, plan: &Plan, base: &Census) -> Result<()> {
@@ -56,6 +70,10 @@ pub fn ensure_repairs_are_due(
     }
     ensure_no_side_is_omitted(shown, plan, &sides[&network.base_chain(ledger)])?;
     let (facts, _) = Edges::of(ledger, &plan.parts).examine(runner, &mut evidence.clone())?;
+    ensure!(
+        plan.parts.iter().all(|(partition, part)| !part.is_refuted_by(facts[partition].refutation)),
+        "the plan's own evidence refutes its last blocks or its witnesses; {ADVICE}"
+    );
     let (mut audit, restoration) = compare(network, network.base_chain(ledger), &plan.parts, &sides, facts)?;
     let has_same_pages = |(at, part): (_, &Part)| {
         audit.repairs.get(at).and_then(|due| due.amends.first_page) == part.repair.amends.first_page
@@ -73,7 +91,7 @@ pub fn ensure_repairs_are_due(
         == (plan.units_off_sale, plan.units_closed, &plan.booked_twice);
     ensure!(
         is_true
-            && unit_count(&restoration.doubtful) == plan.units_doubtful
+            && doubtful_count(&restoration.doubtful) == plan.units_doubtful
             && lists(network, ledger, &audit, &restoration)? == plan.lists,
         "the plan misstates the units that go off sale or are booked twice; {ADVICE}"
     );

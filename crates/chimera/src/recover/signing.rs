@@ -10,7 +10,7 @@ use chimera_types::{Hash, Header, Identity, PartitionId, Vote};
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Part, Plan, PlanFile};
-use super::review::{ensure_next_set_is_due, ensure_repairs_are_due};
+use super::review::{ensure_dropped_blocks_are_refuted, ensure_next_set_is_due, ensure_repairs_are_due};
 use super::runner::{Canvasser, Runner};
 use super::sides;
 use crate::files::{self, PUBLIC};
@@ -134,6 +134,7 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
         );
     }
     let headers = headers.into_iter().collect::<Result<Vec<_>>>()?;
+    own.keys().try_for_each(|&&partition| ensure_dropped_blocks_are_refuted(&runner, &file, partition))?;
     // A validator isn't sent the blocks of a partition whose present set lacks it.
     if !plan.is_preliminary && own.len() == plan.parts.len() {
         ensure_repairs_are_due(&runner, &file, &shown)?;

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_gateway::ValidatorConfig;
-use chimera_inventory::{Audit, Census, Repair, Restoration};
+use chimera_inventory::{Audit, Census, Refutation, Repair, Restoration};
 use chimera_node::{Existing, Replica, Shown, read_network_of};
 use chimera_types::{
     BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
 };
 
 use super::evidence::{Edges, Source};
-use super::plan::{AllFacts, Part, Plan, PlanFile, compare, due_after, list_paths, lists, names, renewed, unit_count};
+use super::plan::{
+    AllFacts, Part, Plan, PlanFile, compare, doubtful_count, due_after, list_paths, lists, names, renewed, unit_count,
+};
 use super::runner::{Canvasser, Runner, side_by_side};
 use super::sides;
 
@@ -33,6 +35,16 @@ struct Finding {
 }
 
 type Findings = BTreeMap<PartitionId, Finding>;
+/// What the evidence has shown of each partition, once it has refuted a finding.
+type Refutations = BTreeMap<PartitionId, Refutation>;
+
+/// What a finding must heed of that.
+#[derive(Clone, Copy)]
+struct Correction {
+    refutation: Refutation,
+    /// Witnesses that have hidden a block in one partition may hide one in any.
+    trusts_witnesses: bool,
+}
 
 /// There is no finding where this validator isn't in the present set, since it isn't sent the blocks.
 fn examine(
@@ -41,6 +53,7 @@ fn examine(
     (ledger, me): (LedgerId, Identity),
     (without, strangers): (&[String], &BTreeSet<Identity>),
     (has_waited, may_give_up): (bool, bool),
+    Correction { refutation, trusts_witnesses }: Correction,
 ) -> Result<Option<Finding>, String> {
     let set = replica.sets().latest(ledger).clone();
     if set.weight_of(&me) == 0 {
@@ -57,7 +70,7 @@ fn examine(
         cards.map(|card| card.identity).filter(|member| is_lost(member, set.id.ledger) == standing).collect()
     };
     let (witnesses, unheard) = (members(&set, Some(false), without), members(&set, None, &[]));
-    let is_witnessed = is_in_every_quorum(&set, |validator| witnesses.contains(validator));
+    let is_witnessed = trusts_witnesses && is_in_every_quorum(&set, |validator| witnesses.contains(validator));
     let (gives_up, leap) = (has_waited && may_give_up, replica.anchor_past_handovers(ledger).filter(|_| has_waited));
     let whole = replica.anchor_of_plan(ledger, is_witnessed).or_else(|problem| leap.clone().ok_or(problem));
     let anchor = whole.or_else(|problem| match replica.anchor_despite_missing(ledger) {
@@ -68,12 +81,16 @@ fn examine(
         Err(other) if gives_up && other != problem => Err(format!("{problem}. They can't be given up: {other}")),
         Err(_) => Err(problem),
     })?;
+    let anchor = match refutation.replaced_from {
+        Some(from) => replica.anchor_before(ledger, anchor, from)?,
+        None => anchor,
+    };
     let has_left =
         |member| if member == me { replica.has_left_epoch(ledger) } else { canvasser.has_left(member, ledger) };
     // Newcomers can't vote without the blocks before their handover, however intact their disks are.
     let voters = witnesses.iter().copied().filter(|&member| !has_left(member) && anchor.passed == 0).collect();
     // Nobody vouches for blocks that are given up.
-    let witnesses = if anchor.given_up.is_some() { BTreeSet::new() } else { witnesses };
+    let witnesses = if anchor.overrides_locks() || !trusts_witnesses { BTreeSet::new() } else { witnesses };
     // One that hasn't begun here has been asked on its base chain.
     let partners = replica.sets().ledgers().iter().filter(|&&other| other != ledger && replica.sets().has_begun(other));
     let partners = Vec::from_iter(partners.map(|&partner| replica.sets().latest(partner)));
@@ -111,7 +128,7 @@ fn examine(
              lose this ledger's half of those, and perhaps all new ones with that partner here, add --without {partner}"
         ));
     }
-    let loss = Loss::of(&set, &witnesses, &testimonies);
+    let loss = Loss::of(&set, &witnesses, if refutation.lacks_committed_block { &[] } else { &testimonies });
     for &set in partners.iter().filter(|set| loss == Loss::AnyBlock && !without.contains(&name_of(set))) {
         let (partner, silent) = (name_of(set), members(set, None, without));
         if !is_quorum(set, |validator| is_lost(validator, set.id.ledger).is_some()) {
@@ -205,6 +222,7 @@ fn survey(
     without: &[String],
     may_give_up: bool,
     handovers: &[Arc<Handover>],
+    corrections @ (refutations, trusts_witnesses): (&Refutations, bool),
 ) -> Result<(Findings, Vec<PartitionId>, Sets)> {
     let (ledger, me, base) = (shown.ledger, runner.identity, runner.network.base_chain(shown.ledger));
     let find = |&partition: &PartitionId| {
@@ -215,8 +233,10 @@ fn survey(
         };
         let (without, gives_up) = (without.to_vec(), (runner.patiently(partition, has_all).is_err(), may_give_up));
         let strangers = shown.strangers_to(partition);
+        let refutation = refutations.get(&partition).copied().unwrap_or_default();
+        let correction = Correction { refutation, trusts_witnesses };
         let task = move |replica: &mut Replica, heard: &Canvasser| {
-            examine(replica, heard, (ledger, me), (&without, &strangers), gives_up)
+            examine(replica, heard, (ledger, me), (&without, &strangers), gives_up, correction)
         };
         let mut finding = runner.patiently(partition, task)?;
         if let Some(Finding { part, .. }) = finding.as_mut().filter(|finding| finding.part.operators.is_empty()) {
@@ -250,7 +270,7 @@ fn survey(
     // A partition has the last handovers of the others, also those whose blocks are lost.
     let proven = Vec::from_iter(findings.values().flat_map(|finding| finding.census.peer_handovers()));
     if runner.take_handovers(&partitions, &proven)? {
-        return survey(runner, shown, without, may_give_up, handovers);
+        return survey(runner, shown, without, may_give_up, handovers, corrections);
     }
     partitions.retain(|partition| !findings.contains_key(partition));
     Ok((findings, partitions, runner.on(base, |replica, _| replica.sets().clone())?))
@@ -291,8 +311,29 @@ pub fn plan(
     let own = shown.lineages.of(&network, ledger).tail(usize::MAX).into_iter().map(|step| step.handover);
     let handovers = Vec::from_iter(own.chain(sources.iter().flat_map(Source::handovers)));
     let runner = Runner::start(config)?;
-    let (base, (mut findings, unseen, base_sets)) =
-        (network.base_chain(ledger), survey(&runner, &shown, without, may_give_up, &handovers)?);
+    let (base, mut refutations, mut trusts_witnesses) = (network.base_chain(ledger), Refutations::new(), true);
+    // Each further round keeps fewer blocks or trusts fewer witnesses.
+    let ((mut findings, unseen, base_sets), (evidence, facts, worth)) = loop {
+        let found = survey(&runner, &shown, without, may_give_up, &handovers, (&refutations, trusts_witnesses))?;
+        let parts = || found.0.iter().map(|(partition, finding)| (partition, &finding.part));
+        let gathered = Edges::of(ledger, parts()).gather(&runner, &sources)?;
+        let shown = parts().map(|(&partition, part)| (partition, part, gathered.1[&partition].refutation));
+        let refuted = Vec::from_iter(shown.filter(|(_, part, refutation)| part.is_refuted_by(*refutation)));
+        if refuted.is_empty() {
+            break (found, gathered);
+        }
+        for (partition, part, refutation) in refuted {
+            refutations.entry(partition).or_default().add(refutation);
+            if part.is_witnessed() {
+                trusts_witnesses = false;
+                println!(
+                    "The evidence proves a block of {} that the witnesses lack. One of them lies or runs on an old copy \
+                     of its disk, so the plan counts on none.\n",
+                    network.partition_name(partition)
+                );
+            }
+        }
+    };
     let is_validator = |name: &String| findings.values().any(|finding| finding.known.contains(name));
     if let Some(other) = without.iter().find(|other| !is_validator(other) && network.ledger_named(other).is_none()) {
         bail!("neither {name} nor its partners have a validator {other:?}");
@@ -325,8 +366,8 @@ pub fn plan(
     for Finding { part, .. } in findings.values_mut().filter(|finding| finding.part.anchor.next_set.is_none()) {
         part.next_set = due_after(&part.set, &base_sets).map_err(anyhow::Error::msg)?;
     }
-    let edges = Edges::of(ledger, findings.iter().map(|(partition, finding)| (partition, &finding.part)));
-    let (evidence, facts) = if is_preliminary { Default::default() } else { edges.gather(&runner, &sources)? };
+    let (evidence, worth) = if is_preliminary { Default::default() } else { (evidence, worth) };
+    worth.iter().for_each(|paragraph| println!("{paragraph}\n"));
     runner.stop()?;
     let (parts, audit, restoration) = match is_preliminary {
         true => (
@@ -347,7 +388,7 @@ pub fn plan(
         units_off_sale: unit_count(&audit.off_sale),
         units_closed: unit_count(&audit.closed),
         lists: lists(&network, ledger, &audit, &restoration)?,
-        units_doubtful: unit_count(&restoration.doubtful),
+        units_doubtful: doubtful_count(&restoration.doubtful),
         restored: restoration.restored,
         booked_twice: audit.booked_twice,
     };

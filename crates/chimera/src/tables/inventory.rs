@@ -11,8 +11,26 @@ use super::rules::{RuleCells, RuleColumns};
 const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
 /// Where this column says `json`, the pool's cell is a JSON string.
 const ENCODING: &str = "pool_encoding";
+/// Where this column names a [`Step`], the other passes over the row.
+const ONLY: &str = "only_for";
 /// For people to read.
 const NOTE: &str = "note";
+
+/// What an inventory file is read for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Import,
+    Reopen,
+}
+
+impl Step {
+    fn word(self) -> &'static str {
+        match self {
+            Step::Import => "import",
+            Step::Reopen => "reopen",
+        }
+    }
+}
 
 /// One row of an inventory file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,6 +42,7 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
     pub partition: P,
     /// A pool's first row has what all of its rows say of its rules, if they say anything.
     rules: Option<Box<RuleCells>>,
+    only_for: Option<Step>,
 }
 
 impl<L, P> StockRow<L, P> {
@@ -41,7 +60,11 @@ impl StockRow {
 
 /// Checks the whole file, and returns its rows sorted by ledger and pool.
 pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRow>> {
-    parse_rows(source, |ledger, partition| {
+    parse_inventory_for(Step::Import, source, network)
+}
+
+pub fn parse_inventory_for(step: Step, source: &Source, network: &Network) -> Result<Vec<StockRow>> {
+    parse_rows(step, source, |ledger, partition| {
         let (ledger, partition) = (ledger_named(network, ledger)?, partition_named(network, partition)?);
         let names = (network.partition_name(partition), &network.ledger(ledger).name);
         ensure!(network.ledgers_of(partition).contains(&ledger), "{} is not a partition of {}", names.0, names.1);
@@ -51,7 +74,7 @@ pub fn parse_inventory(source: &Source, network: &Network) -> Result<Vec<StockRo
 
 /// Reads the same files for the history checker, which has no genesis and so takes any names.
 pub fn read_listed_stock(source: &Source) -> Result<chimera_check::Inventory> {
-    let rows = parse_rows(source, |ledger, partition| {
+    let rows = parse_rows(Step::Import, source, |ledger, partition| {
         let mut members: Vec<_> = partition.split('+').map(|name| name.trim().to_lowercase()).collect();
         members.sort_unstable();
         let ledger = ledger.to_lowercase();
@@ -67,16 +90,28 @@ pub fn read_listed_stock(source: &Source) -> Result<chimera_check::Inventory> {
 }
 
 /// `place` resolves the names of a row's ledger and partition.
-fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(L, P)>) -> Result<Vec<StockRow<L, P>>> {
+fn parse_rows<L: Ord, P>(
+    step: Step,
+    source: &Source,
+    place: impl Fn(&str, &str) -> Result<(L, P)>,
+) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
-    let rules = RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, NOTE]].concat()).context(source.name.clone())?;
-    let (columns, encoding) = (table.required(COLUMNS), table.column(ENCODING));
+    let rules =
+        RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, ONLY, NOTE]].concat()).context(source.name.clone())?;
+    let (columns, encoding, only) = (table.required(COLUMNS), table.column(ENCODING), table.column(ONLY));
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
         let pool: String = match encoding.map_or("", |column| row.cell(column)) {
             "" => pool.into(),
             "json" => serde_json::from_str(pool).context("the pool is not a JSON string")?,
             other => bail!("{ENCODING} is {other:?}; write json, or nothing"),
+        };
+        let only_for = match only.map_or("", |column| row.cell(column)) {
+            "" => None,
+            word => {
+                let step = [Step::Import, Step::Reopen].into_iter().find(|step| step.word() == word);
+                Some(step.with_context(|| format!("{ONLY} is {word:?}; write import, reopen or nothing"))?)
+            }
         };
         let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(&pool).into_owned());
         ensure!(!pool.is_empty(), "the pool is missing");
@@ -88,8 +123,10 @@ fn parse_rows<L: Ord, P>(source: &Source, place: impl Fn(&str, &str) -> Result<(
             units: parse_units(units)?,
             partition,
             rules: rules.parse(row)?,
+            only_for,
         })
     });
+    rows.retain(|row| row.only_for.is_none_or(|only| only == step));
     rows.sort_unstable_by(|a, b| (&a.ledger, &a.pool, a.number).cmp(&(&b.ledger, &b.pool, b.number)));
     for pool in rows.chunk_by_mut(|a, b| (&a.ledger, &a.pool) == (&b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
         note_overlaps(pool, &mut problems);
@@ -128,16 +165,30 @@ fn may_be_date(run: Run) -> bool {
 
 /// A file that [`parse_inventory`] reads as exactly these lots. A row has one range, with both its ends.
 pub fn write_inventory(network: &Network, ledger: &str, lots: &[(PartitionId, Lot)]) -> Result<Vec<u8>> {
+    write_inventory_for(network, ledger, &[(None, lots)])
+}
+
+/// Lots, and the only step that they are for.
+type Section<'a> = (Option<Step>, &'a [(PartitionId, Lot)]);
+
+pub fn write_inventory_for(network: &Network, ledger: &str, sections: &[Section]) -> Result<Vec<u8>> {
+    let lots =
+        || sections.iter().flat_map(|&(step, lots)| lots.iter().map(move |(partition, lot)| (step, partition, lot)));
     let is_plain =
         |pool: &str| pool == pool.trim() && !pool.contains(char::is_control) && !pool.starts_with(CURLY_OPENERS);
-    let width = COLUMNS.len() + usize::from(!lots.iter().all(|(_, lot)| is_plain(&lot.pool)));
+    let width = COLUMNS.len()
+        + match lots().any(|(step, ..)| step.is_some()) {
+            true => 2,
+            false => usize::from(!lots().all(|(.., lot)| is_plain(&lot.pool))),
+        };
     let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(COLUMNS.into_iter().chain([ENCODING]).take(width))?;
-    for (partition, Lot { pool, units }) in lots {
+    table.write_record(COLUMNS.into_iter().chain([ENCODING, ONLY]).take(width))?;
+    for (step, partition, Lot { pool, units }) in lots() {
+        let (partition, step) = (network.partition_name(*partition), step.map_or("", Step::word));
         let (pool, encoding) = if is_plain(pool) { (pool.clone(), "") } else { (serde_json::to_string(pool)?, "json") };
         for &run @ Run { first, last } in units.runs() {
             let range = if may_be_date(run) { format!("{first}-99,100-{last}") } else { format!("{first}-{last}") };
-            table.write_record(&[ledger, &pool, &range, &network.partition_name(*partition), encoding][..width])?;
+            table.write_record(&[ledger, &pool, &range, &partition, encoding, step][..width])?;
         }
     }
     Ok(table.into_inner()?)

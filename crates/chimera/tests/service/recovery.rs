@@ -8,6 +8,7 @@ mod evidence;
 mod former;
 mod mishaps;
 mod partners;
+mod refuting;
 mod sides;
 mod tokens;
 
@@ -100,11 +101,8 @@ impl Site {
 
     /// Takes a stopped validator's base chain back to just before it learned that a handover was decided.
     fn forget_handover(&self, name: &str) {
-        let path = self.path(&format!("data/{name}/hotel.store"));
-        let mut old = Store::open(&path, Durability::Lazy).unwrap();
-        let records = old.recovered().into_iter().map(|at| Record::read(&mut old, at).unwrap());
         let mut handover = None;
-        let kept = records.take_while(|record| match record {
+        self.cut_log(name, |record| match record {
             Record::Block(block) if !block.header.results.handovers.is_empty() => {
                 handover = Some(block.header.hash());
                 true
@@ -112,10 +110,17 @@ impl Site {
             Record::Quorum(quorum) => quorum.statement.kind != Kind::TwoA || Some(quorum.statement.block) != handover,
             _ => !matches!(record, Record::Handover(_)),
         });
-        let kept: Vec<_> = kept.collect();
-        drop(old);
         std::fs::remove_dir_all(self.path(&format!("data/{name}/hotel.handovers"))).unwrap();
         std::fs::remove_file(self.path(&format!("data/{name}.votes/hotel"))).unwrap();
+    }
+
+    /// Ends a stopped validator's base chain before the first record that it doesn't `keep`.
+    fn cut_log(&self, name: &str, keep: impl FnMut(&Record) -> bool) {
+        let path = self.path(&format!("data/{name}/hotel.store"));
+        let mut old = Store::open(&path, Durability::Lazy).unwrap();
+        let records = old.recovered().into_iter().map(|at| Record::read(&mut old, at).unwrap());
+        let kept: Vec<_> = records.take_while(keep).collect();
+        drop(old);
         let files = std::fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
         files.filter(|file| !file.ends_with("owner.toml")).for_each(|file| std::fs::remove_file(file).unwrap());
         let mut new = Store::open(&path, Durability::Synced).unwrap();

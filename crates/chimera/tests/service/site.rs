@@ -23,7 +23,7 @@ pub struct Site {
     running: BTreeMap<String, Guard>,
     /// A loopback address of its own, so that every site can use the same ports.
     pub host: Ipv4Addr,
-    names: Vec<String>,
+    pub names: Vec<String>,
     pub home: TempDir,
     _turn: Turn,
 }

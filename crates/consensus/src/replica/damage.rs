@@ -59,18 +59,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// This replica's anchor on the terms of a plan.
     pub(super) fn anchor_under(&self, ledger: LedgerId, planned: &Anchor) -> Result<Anchor, String> {
-        match planned.given_up {
-            Some(_) => self.anchor_before_missing(ledger, Some(planned.block)),
+        let whole = match planned.given_up {
+            Some(_) => self.anchor_before_missing(ledger, Some(planned.tip().1)),
             None => self.anchor_of_plan(ledger, planned.is_witnessed),
+        }?;
+        match planned.refuted.last() {
+            Some(&(from, _)) if whole.block == planned.tip().1 => self.anchor_before(ledger, whole, from),
+            _ => Ok(whole),
         }
     }
 
     /// No quorum may lead to the anchor of a plan that gives up blocks, so it is fetched like a hole in the log.
     pub(super) fn fetch_unproven(&mut self, planned: &Anchor) {
-        if planned.given_up.is_some() && !self.chain.tree().contains(&planned.block) {
-            self.storage.await_block(planned.height, planned.block);
+        let (height, block) = planned.tip();
+        if planned.given_up.is_some() && !self.chain.tree().contains(&block) {
+            self.storage.await_block(height, block);
             if planned.passed > 0 {
-                self.ancestry.trace_from(planned.ballot.sets[0], planned.block, planned.height);
+                self.ancestry.trace_from(planned.ballot.sets[0], block, height);
             }
             self.schedule.want_tick();
         }

@@ -63,6 +63,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Ok(Anchor { is_witnessed, ..salvage::anchor(facts!(self), ledger)? })
     }
 
+    /// The same anchor without its blocks from this height on. Only evidence that others were decided can justify that.
+    pub fn anchor_before(&self, ledger: LedgerId, whole: Anchor, from: Height) -> Result<Anchor, String> {
+        salvage::cut(facts!(self), ledger, whole, from)
+    }
+
     /// Keeps this run of the replica from rejoining, so that it adds no block to a chain that still has a quorum.
     pub fn stay_out(&mut self) {
         self.rejoin.stays_out = true;
@@ -86,8 +91,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         to: Identity,
         answer: bytes::Bytes,
     ) {
-        // Only the caller knows whether its plan gives up missing blocks, and it has just asked about those.
-        let fit = decision.statement.ballot.sets.first().map(|&set| self.fit(set, header).for_plan(true));
+        // Only the caller knows which blocks its plan does without, and it has just asked about those.
+        let fit = decision.statement.ballot.sets.first().map(|&set| self.fit(set, header).at_best());
         if fit.is_some_and(|fit| rejoining!(self).pledge(header, decision, fit)) {
             self.outbox.emit(Output::Send { to: vec![to], message: Message::RollCall(answer), durable: true });
         }
@@ -96,15 +101,18 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether this replica could go on after the block of `header` has ended the epoch of `set`.
     pub fn fit(&self, set: SetId, header: &Header) -> Fit {
         let has_lost_lock = self.has_lost_locked_block(set.ledger);
-        match salvage::fit(facts!(self), set, header, None, has_lost_lock) {
+        let up_to = |kept| salvage::fit(facts!(self), set, header, kept, has_lost_lock);
+        match up_to(None) {
             Fit::Fits if self.check_damage_hides_nothing(set.ledger, false).is_err() => {}
             Fit::Overtaken => {}
             fit => return fit,
         }
-        let rest = self.anchor_despite_missing(set.ledger);
-        match rest.map(|rest| salvage::fit(facts!(self), set, header, Some((rest.height, rest.block)), has_lost_lock)) {
-            Ok(Fit::Overtaken) | Err(_) => Fit::Overtaken,
-            Ok(fit) => Fit::UnlessMissing { has_signed: fit == Fit::Signed },
+        let Ok(rest) = self.anchor_despite_missing(set.ledger) else { return Fit::Overtaken };
+        let unless = |missing, undecided, fit| Fit::Unless { missing, undecided, has_signed: fit == Fit::Signed };
+        match [rest.tip(), self.decided(set.ledger)].map(|kept| up_to(Some(kept))) {
+            [Fit::Overtaken, Fit::Overtaken] => Fit::Overtaken,
+            [Fit::Overtaken, fit] => unless(self.anchor(set.ledger).is_err(), Some(rest.block), fit),
+            [fit, _] => unless(true, None, fit),
         }
     }
 

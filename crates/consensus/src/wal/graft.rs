@@ -120,9 +120,9 @@ pub fn graft<D: Disk, E: From<OpenError>>(
     let is_dropped = |header: &Header| {
         header.draft.links.iter().any(|link| sets.has_ended_without(link.set, header)) || leaps.pass_over(header)
     };
-    let before = scion.blocks.len();
-    scion.blocks.retain(|_, (header, _)| !is_dropped(header));
-    let dropped = before - scion.blocks.len();
+    let dropped = BTreeMap::from_iter(scion.blocks.extract_if(.., |_, (header, _)| is_dropped(header)));
+    // This log may end with the proposal of such a block.
+    scion.decisions.retain(|(quorum, _)| !dropped.contains_key(&quorum.statement.block));
 
     // Their decisions couldn't be verified, and the blocks would be given up in silence.
     let links = scion.blocks.values().flat_map(|(header, _)| &header.draft.links);
@@ -173,5 +173,5 @@ pub fn graft<D: Disk, E: From<OpenError>>(
         record.append_to(own);
         write(own)?;
     }
-    Ok((scion.reach(&reached), dropped))
+    Ok((scion.reach(&reached), dropped.len()))
 }

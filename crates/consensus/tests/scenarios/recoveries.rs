@@ -1,8 +1,8 @@
 //! Recoveries from a backup, and the disks that return with the blocks which those have dropped.
 
-use chimera_consensus::{Fit, Message, Record};
+use chimera_consensus::{Anchor, Fit, Message, OpenError, Reach, Record, graft};
 use chimera_types::testing::signed_by;
-use chimera_types::{Entry, Handover, LedgerId};
+use chimera_types::{Entry, Handover, Kind, LedgerId};
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
 use crate::fakes::{Command, MemoryDisk, Records};
@@ -25,16 +25,20 @@ fn lose_all(cluster: &mut Cluster, mut backup: MemoryDisk) -> MemoryDisk {
 fn sign_recovery(cluster: &mut Cluster, ledger: LedgerId) -> Handover {
     let planner = cluster.replica(0);
     let anchor = planner.anchor(ledger).or_else(|_| planner.anchor_despite_missing(ledger)).unwrap();
+    sign_on(cluster, ledger, &anchor)
+}
+
+fn sign_on(cluster: &mut Cluster, ledger: LedgerId, anchor: &Anchor) -> Handover {
     let next = set(ledger, anchor.ballot.sets[0].epoch + 1, FOUR);
     let mut signed = None;
     for index in FOUR {
         cluster.replica(index).stay_out();
         let built = (0..50).find_map(|_| {
             cluster.run(100);
-            cluster.replica(index).build_recovery(ledger, &anchor, Command::Recovery(next.clone()).entry()).ok()
+            cluster.replica(index).build_recovery(ledger, anchor, Command::Recovery(next.clone()).entry()).ok()
         });
         let header = built.expect("a signer lacks the blocks");
-        signed = Some((cluster.replica(index).sign_recovery(&anchor, &header, false).unwrap(), header));
+        signed = Some((cluster.replica(index).sign_recovery(anchor, &header, false).unwrap(), header));
         cluster.start(index);
     }
     let (vote, header) = signed.unwrap();
@@ -44,7 +48,7 @@ fn sign_recovery(cluster: &mut Cluster, ledger: LedgerId) -> Handover {
 fn finish(cluster: &mut Cluster, handover: Handover) {
     for index in FOUR {
         let (now, fit) = (cluster.clock(), cluster.replica(index).fit(handover.set.id.previous(), &handover.header));
-        assert_eq!(fit.for_plan(true), Fit::Signed);
+        assert_eq!(fit.at_best(), Fit::Signed);
         cluster.replica(index).receive(secret(99).identity(), Message::Handovers(vec![handover.clone().into()]), now);
     }
     cluster.run(3_000);
@@ -113,7 +117,7 @@ fn a_recovery_leaps_over_the_handovers_that_somebody_can_prove() {
         // A disk that has more holds the plan up.
         let mut late = cluster.open(1, longer).unwrap();
         late.take_handovers(&proven);
-        assert_eq!(late.fit(leap.set.id.previous(), &leap.header).for_plan(true), Fit::Overtaken);
+        assert_eq!(late.fit(leap.set.id.previous(), &leap.header).for_plan(&anchor), Fit::Overtaken);
 
         finish(&mut cluster, leap);
         if is_shared {
@@ -131,4 +135,52 @@ fn a_recovery_leaps_over_the_handovers_that_somebody_can_prove() {
             }
         }
     }
+}
+
+#[test]
+fn a_plan_can_drop_refuted_blocks_that_a_signer_is_locked_on_but_no_decided_one() {
+    let mut cluster = Cluster::base_chain(FOUR);
+    cluster.load(100, |_, _| {});
+    cluster.losing = Some(|_, message| matches!(message, Message::Vote(vote, _) if vote.statement.kind == Kind::TwoA));
+    cluster.submit(Command::Bundle(u64::MAX - 1));
+    cluster.run(100);
+    (0..=GATEWAY).for_each(|index| cluster.kill(index));
+    cluster.run(100);
+    cluster.disks[1..].fill_with(MemoryDisk::default);
+    (cluster.losing, cluster.decided) = Default::default();
+    (0..=GATEWAY).for_each(|index| cluster.start(index));
+    cluster.run(3_000);
+
+    let whole = cluster.replica(0).anchor(A).unwrap();
+    assert!(whole.height > whole.decided && !cluster.replica(0).is_lost(A));
+    assert!(cluster.replica(0).anchor_before(A, whole.clone(), whole.decided).is_err());
+    let anchor = cluster.replica(0).anchor_before(A, whole.clone(), whole.decided + 1).unwrap();
+    let handover = sign_on(&mut cluster, A, &anchor);
+    let fit = cluster.replica(0).fit(handover.set.id.previous(), &handover.header);
+    assert_eq!([&anchor, &whole].map(|anchor| fit.for_plan(anchor)), [Fit::Signed, Fit::Overtaken]);
+    finish(&mut cluster, handover);
+    let entry = cluster.submit(Command::Bundle(u64::MAX));
+    cluster.run(3_000);
+    assert!(cluster.proven(&entry).is_some());
+}
+
+#[test]
+fn an_archive_adds_no_decision_of_a_proposal_that_a_partners_recovery_has_dropped() {
+    let mut cluster = Cluster::new(FOUR, FOUR);
+    cluster.load(100, |_, _| {});
+    let mut backup = cluster.disks[0].copy();
+    cluster.load(50, |_, _| {});
+    let mut archive = cluster.disks[1].copy();
+    lose_all(&mut cluster, backup.copy());
+    cluster.decided.clear();
+    cluster.run(3_000);
+    recover(&mut cluster, B);
+
+    for position in archive.find(|record| matches!(record, Record::Block(_))) {
+        Record::read(&mut archive, position).unwrap().append_to(&mut backup);
+    }
+    let (sets, mut backup) = (cluster.replica(0).sets(), backup.copy());
+    let (_, dropped) = graft(&mut backup, &mut archive, sets, |_| Ok::<_, OpenError>(())).unwrap();
+    let cut = sets.last_handover(B).unwrap().header.draft.height;
+    assert!(dropped > 0 && Reach::of(&mut backup.copy(), sets).unwrap().whole < cut);
 }

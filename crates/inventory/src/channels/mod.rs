@@ -98,6 +98,8 @@ pub enum Item {
     Recall(Vec<PoolDigest>),
     /// Whether the side [has left](crate::state::partners) from now on.
     Left(bool),
+    /// Follows the withdrawal of units whose booking a recovery couldn't restore. The base chain closes them.
+    Overruled(Lot),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -133,7 +135,7 @@ impl Item {
             Item::Claim(.., claim) | Item::SpentClaim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
             Item::Recall(pools) => POOLS.allows(pools.len()),
-            Item::Kept(lot) => POOL_NAME.allows(lot.pool.len()),
+            Item::Kept(lot) | Item::Overruled(lot) => POOL_NAME.allows(lot.pool.len()),
             Item::Withheld(_, spread) if !spread.older.is_sorted_by(|a, b| a < b) => false,
             Item::Close(Lot { pool, units }, _) | Item::Withheld(Lot { pool, units }, _) => {
                 POOL_NAME.allows(pool.len()) && CLOSED_RANGES.allows(units.runs().len())
@@ -150,7 +152,8 @@ impl Item {
         match self {
             Item::Quota(.., news) => !news.is_for_base(),
             Item::Units(_) | Item::Withdrawn(_) | Item::Claim(..) | Item::FirstPolicy(..) => false,
-            Item::Withheld(..) | Item::Kept(_) | Item::SpentClaim(..) | Item::Onward(..) => false,
+            Item::Withheld(..) | Item::Kept(_) | Item::Overruled(_) => false,
+            Item::SpentClaim(..) | Item::Onward(..) => false,
             _ => true,
         }
     }

@@ -7,9 +7,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use chimera_ops::wire::Body;
 use chimera_ops::{Operation, Outcome, Salt, claimed_leaf};
-use chimera_types::{Hash, Header, LedgerId, Manifest, Network, Proof, Quorum, SetId, Sets};
+use chimera_types::{Hash, Header, Height, LedgerId, Manifest, Network, Proof, Quorum, SetId, Sets};
 
 use crate::channels::heads::Heads;
+
+/// How far a kept chain needs no evidence.
+#[derive(Clone, Copy, Default)]
+pub struct Whole {
+    /// Above this height a block may be lost, to this recovery or an earlier one.
+    pub height: Height,
+    /// Whether the chain still knows how many pools it had there. If not, the evidence must number them itself.
+    pub knows_pools: bool,
+}
 
 /// A certificate's leaf, and its way to the root of its block.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Leaf};
-use chimera_types::{Hash, Header, Height, Kind, LedgerId, Proof, ProofError, Quorum, SetId, Sets, merkle};
+use chimera_types::{Hash, Header, Height, Kind, LedgerId, Link, Proof, ProofError, Quorum, SetId, Sets, merkle};
 use rpds::VectorSync;
 
 use crate::channels::heads::{Commitment, Heads};
-use crate::evidence::dossier::{Dossier, Endorsement, Exhibit};
+use crate::evidence::dossier::{Dossier, Endorsement, Exhibit, Whole};
 use crate::evidence::facts::{Context, Facts, Sight};
 use crate::evidence::gateway::pool_names;
 use crate::extracts::export::{Directory, Guide};
@@ -78,7 +78,10 @@ struct Numbering {
 struct Examiner<'a> {
     edge: Edge,
     kept: &'a SideMark,
-    kept_height: Height,
+    /// The last block that is known to be decided.
+    decided: (Hash, &'a SideMark),
+    /// The heights of that one and of the later kept blocks.
+    tail: BTreeMap<Hash, Height>,
     sure_up_to: Option<Height>,
     known: &'a Sets,
     /// By the sets that a header links.
@@ -89,10 +92,10 @@ struct Examiner<'a> {
 }
 
 impl Inventory {
-    /// The height above which a block may be lost, to this recovery or an earlier one.
-    pub fn whole_up_to(&self, edge: Edge) -> Option<Height> {
+    pub fn whole_up_to(&self, edge: Edge) -> Option<Whole> {
         let cuts = &self.side(edge.ledger)?.mark(&edge.block)?.summary.rewinds;
-        Some(cuts.iter().map(|cut| cut.height - 1).chain(self.sure_up_to(edge)).fold(edge.decided, Height::min))
+        let height = cuts.iter().map(|cut| cut.height - 1).chain(self.sure_up_to(edge)).fold(edge.decided, Height::min);
+        Some(Whole { height, knows_pools: cuts.is_empty() })
     }
 
     /// The height above which a partner's recovery may keep fewer blocks. A merge then voids them, so they count as lost too.
@@ -102,25 +105,42 @@ impl Inventory {
     }
 
     /// Takes all that proves nothing out of the dossiers, and returns what the rest proves. `sets` are this partition's.
-    pub fn examine(&self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<(Facts, Vec<Appraisal>)> {
+    pub fn examine(&mut self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<(Facts, Vec<Appraisal>)> {
+        let names = if dossiers.is_empty() { Vec::new() } else { self.pool_names_at(edge)? };
         let side = self.side(edge.ledger)?;
-        let (kept, kept_height) = side.mark(&edge.block).zip(side.height(&edge.block))?;
+        let line = side.ancestors(edge.block).into_iter().filter_map(|block| Some((block, side.height(&block)?)));
+        let tail = BTreeMap::from_iter(line.filter(|&(_, height)| height >= edge.decided));
+        let (&decided, _) = tail.iter().min_by_key(|&(_, height)| height)?;
+        let (kept, decided) = (side.mark(&edge.block)?, (decided, side.mark(&decided)?));
         let facts = Facts { ledger: edge.ledger, may_lack_bookings: edge.may_lack_bookings, ..Facts::default() };
         let (signers, numberings, appraisal) = Default::default();
         let sure_up_to = self.sure_up_to(edge);
         let mut examiner =
-            Examiner { edge, kept, kept_height, sure_up_to, known: sets, signers, numberings, facts, appraisal };
-        if !dossiers.is_empty() {
-            let pools = side.is_applied(&edge.block).then_some(&side.state.pools)?;
-            let name = |pool| if pools.is_pruned(pool) { String::new() } else { pools.name_text(pool) };
-            examiner.number(edge.block, (0..kept.pools.count).map(name));
-            examiner.number(self.network.origin(self.partition), std::iter::empty());
+            Examiner { edge, kept, decided, tail, sure_up_to, known: sets, signers, numberings, facts, appraisal };
+        examiner.number(self.network.origin(self.partition), std::iter::empty());
+        examiner.number(edge.block, names.into_iter());
+        // The lost chain may part from any of these, and give the next numbers to other pools.
+        for &block in examiner.tail.keys() {
+            let mut numbering = examiner.numberings[&edge.block].clone();
+            (side.mark(&block)?.pools.count..kept.pools.count).for_each(|_| _ = numbering.pools.drop_last_mut());
+            examiner.numberings.insert(block, numbering);
         }
         let operations = dossiers.iter().flat_map(|dossier| &dossier.operations);
         examiner.facts.operations =
             operations.map(|body| (abridged(&body.digest(&mut Vec::new())), body.clone())).collect();
         let appraisals = dossiers.iter_mut().map(|dossier| examiner.examine(dossier)).collect();
         Some((examiner.facts, appraisals))
+    }
+
+    fn pool_names_at(&mut self, edge: Edge) -> Option<Vec<String>> {
+        let side = self.slot(edge.ledger).map(|slot| &mut self.sides[slot])?;
+        let names = side.seek(edge.block).then(|| {
+            let pools = &side.state.pools;
+            let name = |pool| if pools.is_pruned(pool) { String::new() } else { pools.name_text(pool) };
+            (0..pools.mark().count).map(name).collect()
+        });
+        side.rest();
+        names
     }
 }
 
@@ -139,9 +159,30 @@ impl Examiner<'_> {
     /// Whether the kept chain may lack the block at this height on the chain of `header`.
     fn may_lack(&self, header: &Header, height: Height) -> bool {
         let Some(epoch) = header.draft.link(self.edge.ledger).map(|link| link.set.epoch) else { return false };
-        let kept = self.kept.summary.set.id;
-        ((kept.is_unknown() || epoch >= kept.epoch) && height > self.edge.decided)
+        (self.is_of_last_epochs(header) && height > self.edge.decided)
             || self.kept.summary.rewinds.iter().any(|cut| cut.epoch >= epoch && cut.height <= height)
+    }
+
+    /// Whether no handover that is known to be decided on the kept chain has ended the epoch of `header`.
+    fn is_of_last_epochs(&self, header: &Header) -> bool {
+        let kept = self.decided.1.summary.set.id;
+        header.draft.link(self.edge.ledger).is_some_and(|link| kept.is_unknown() || link.set.epoch >= kept.epoch)
+    }
+
+    /// Whether a decided block must descend from the last that is known to be, and isn't one that an earlier recovery has lost.
+    fn continues(&self, header: &Header) -> bool {
+        let was_cut = |link: &Link| self.kept.summary.rewinds.iter().any(|cut| cut.epoch >= link.set.epoch);
+        (self.is_of_last_epochs(header) && header.draft.height > self.edge.decided)
+            && !header.draft.link(self.edge.ledger).is_some_and(was_cut)
+    }
+
+    /// Takes in a block that the ledger has decided, before its contents are read.
+    fn enter(&mut self, header: &Header, is_committed: bool) {
+        self.facts.reads_sequel = self.continues(header);
+        if let Some(link) = header.draft.link(self.edge.ledger).filter(|_| self.facts.reads_sequel) {
+            let place = (header.hash(), header.draft.height, link.parent);
+            self.facts.refutation.note_decided(&self.tail, place, is_committed);
+        }
     }
 
     /// The same, or that a merge may void it.
@@ -151,7 +192,7 @@ impl Examiner<'_> {
 
     /// The sets that a header names, as if they had always served. A recovery has ended their epochs below a lost block.
     fn signers_of(&mut self, header: &Header) -> Result<&Sets, Flaw> {
-        let (known, kept) = (self.known, &self.kept.summary.set);
+        let (known, kept) = (self.known, &self.decided.1.summary.set);
         let present = if kept.id.is_unknown() { known.first(kept.id.ledger) } else { kept };
         let set_of = |&ledger: &LedgerId| {
             let id = header.draft.link(ledger).map_or(known.latest(ledger).id, |link| link.set);
@@ -215,12 +256,23 @@ impl Examiner<'_> {
                 let extracts = usize::from(exhibit.extract.is_some() && flaw != Flaw::Undecided);
                 self.appraisal.note(flaw, if is_joint || flaw != Flaw::Undecided { leaves + extracts } else { 0 });
             }
-            decided.extend((!deciders.is_empty()).then_some((block, exhibit, verdict.is_ok())));
+            let is_ours = deciders.contains(&self.edge.ledger);
+            decided.extend((!deciders.is_empty()).then_some((block, exhibit, is_ours, verdict.is_ok())));
         }
         dossier.snapshots.retain(|(endorsement, pieces)| {
             self.read_snapshot(endorsement, pieces).map_err(|flaw| self.appraisal.note(flaw, 1)).is_ok()
         });
-        for (block, mut exhibit, is_committed) in decided.into_iter().rev() {
+        // A pool keeps its number in all later blocks, so a snapshot numbers those of its ancestors too.
+        for (block, exhibit, ..) in &decided {
+            if let Some((link, later)) = exhibit.header.draft.link(self.edge.ledger).zip(self.numberings.get(block)) {
+                let numbering = Numbering { is_whole: false, ..later.clone() };
+                self.numberings.entry(link.parent).or_insert(numbering);
+            }
+        }
+        for (block, mut exhibit, is_ours, is_committed) in decided.into_iter().rev() {
+            if is_ours {
+                self.enter(&exhibit.header, is_committed);
+            }
             self.read_leaves(&mut exhibit);
             let header = &exhibit.header;
             let is_false = |(heads, extract): &mut (Heads, Bytes)| {
@@ -250,14 +302,15 @@ impl Examiner<'_> {
         }
     }
 
-    /// That of a block's parent. After a gap it is that of the kept chain, if the block must be a descendant of that.
+    /// That of a block's parent. After a gap it is that of the last decided block, if the block must be a descendant of that.
     fn numbering_before(&self, header: &Header) -> Numbering {
         let (draft, Some(link)) = (&header.draft, header.draft.link(self.edge.ledger)) else {
             return Numbering::default();
         };
-        let follows = (link.set >= self.kept.summary.set.id && draft.time_ms >= self.kept.time_ms)
-            && draft.height > self.kept_height + 1;
-        match (self.numberings.get(&link.parent), self.numberings.get(&self.edge.block)) {
+        let (block, decided) = self.decided;
+        let follows =
+            self.is_of_last_epochs(header) && draft.time_ms >= decided.time_ms && draft.height > self.edge.decided + 1;
+        match (self.numberings.get(&link.parent), self.numberings.get(&block)) {
             (Some(exact), _) => exact.clone(),
             (None, Some(kept)) if follows => Numbering { is_whole: false, ..kept.clone() },
             _ => Numbering::default(),
@@ -280,7 +333,7 @@ impl Examiner<'_> {
         }
         // A snapshot or another source may have given all of it.
         let known = self.numberings.entry(header.hash()).or_default();
-        if !known.is_whole {
+        if !known.is_whole && (numbering.is_whole || numbering.pools.len() > known.pools.len()) {
             *known = numbering;
         }
         for (position, part) in extract.parts.iter().filter(|_| is_committed) {
@@ -331,6 +384,7 @@ impl Examiner<'_> {
         {
             return Err(Flaw::Forged);
         }
+        self.enter(header, true);
         let Guide { directory, indexes } = borsh::from_slice(guide).or(Err(Flaw::Altered))?;
         let is_last = manifest.pieces.last() == Some(&Hash::of_bulk(&directory));
         let directory = Directory::read(&directory).filter(|_| is_last).ok_or(Flaw::Altered)?;

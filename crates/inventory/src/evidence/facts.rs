@@ -5,22 +5,25 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, PoolDigest};
+use chimera_ops::wire::{Body, Key, PoolDigest};
 use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
+use crate::evidence::attested::{Attested, Moment, Unassigned};
+use crate::evidence::refuting::Refutation;
+use crate::evidence::terms::{KeptLeg, Terms};
 use crate::extracts::legs;
 use crate::policy::restoring::{End, Fate, Kind, Made, UNKNOWN_OPERATION};
 use crate::records::amended::Amended;
-use crate::records::format::{Answer, Head, Link, Revocation, Role, Trailer};
+use crate::records::format::{Answer, Head, Link, Revocation, Role};
 use crate::records::live::legs_of;
 use crate::records::receipts::abridged;
 
 /// An account's name and one of its keys.
 pub type Named = (String, String);
 
-/// A block's time and height, and an index in it. Times also order the blocks of two forks that were lost one after another.
-pub type Moment = (u64, Height, u64);
+/// What a plan shows in place of an account's name.
+const OPERATOR: &str = "the operator";
 
 pub enum Change {
     Confirmed,
@@ -50,6 +53,8 @@ pub struct Answered {
     pub made: Made<PoolDigest>,
     /// Those on any ledger, as far as they are shown.
     pub legs: u8,
+    /// It was given on the chain that this recovery cuts, and not on one that an earlier one has.
+    pub is_in_sequel: bool,
 }
 
 /// A booking that stands in the kept blocks, with only the recovering ledger's holds.
@@ -62,6 +67,7 @@ pub struct Kept {
     /// All that it began with, on any ledger.
     pub legs: u8,
     pub released: u8,
+    pub terms: Terms,
 }
 
 /// What a booking has undergone by the last kept block. A merge may void that, so it is no proof.
@@ -78,9 +84,15 @@ pub struct Move {
     pub change: Amended<PoolDigest>,
     /// If not, it is in the kept blocks for sure.
     pub is_lost: bool,
+    /// Only an attestation shows it, so it may be earlier than its moment.
+    pub is_inferred: bool,
 }
 
 impl Move {
+    pub fn proven(change: Amended<PoolDigest>, is_lost: bool) -> Move {
+        Move { change, is_lost, is_inferred: false }
+    }
+
     pub fn moment(&self) -> Moment {
         let (time_ms, height, index) = self.change.moment;
         (time_ms.0, height.0, index.0)
@@ -94,11 +106,17 @@ pub struct History {
     pub changes: Vec<(u64, Change)>,
     /// In no order, and some perhaps twice.
     pub moves: Vec<Move>,
+    /// Only those that found it standing.
+    pub attested: Vec<Attested>,
     pub is_preempted: bool,
+    /// As in [`Answered`].
+    pub is_preempted_in_sequel: bool,
     /// The booking that it replaces or amends.
     pub refers_to: Option<String>,
     /// Its operation is known, so it replaces no other.
     pub is_told_in_full: bool,
+    /// The recovering ledger's legs that its operation keeps.
+    pub keeps: Vec<KeptLeg>,
     pub kept: Option<Kept>,
     /// Its answer is in a kept block that a merge may void.
     pub may_be_kept: bool,
@@ -106,6 +124,40 @@ pub struct History {
 }
 
 impl History {
+    pub fn add_attestation(&mut self, attested: Attested) {
+        let time_ms = attested.moment.0;
+        self.changes.extend(attested.end().map(|state| (time_ms, Change::to(state))));
+        if attested.verdict.reason.is_none() {
+            self.changes.push((time_ms, attested.verdict.expires_ms.map_or(Change::Confirmed, Change::Extended)));
+            self.attested.push(attested);
+        }
+    }
+
+    /// If nothing else proves the booking, it begins with the first attestation that shows the most.
+    pub fn answer_by_attestation(&mut self) {
+        let shown = self.attested.iter().filter(|own| self.answered.is_none() && !own.holds.is_empty());
+        if let Some(first) = shown.min_by_key(|own| (!own.shows_all_legs(), own.moment)) {
+            let (made, Attested { moment, legs, .. }) = (first.booking(), first);
+            let kind = kind_of_booking(&made);
+            self.answered = Some(Answered { moment: *moment, kind, made, legs: *legs, is_in_sequel: false });
+        }
+    }
+
+    /// Adds the release of those of its `legs` that an attestation no longer shows.
+    pub fn release_unattested(&mut self, legs: u8) {
+        let short = self.attested.iter().filter(|own| own.shows_all_legs() && legs & !own.legs != 0);
+        self.changes.extend(short.map(|own| (own.moment.0, Change::Released(legs & !own.legs, None))));
+    }
+
+    /// The time and the reason of the last revocation of any of its legs.
+    pub fn last_revocation(&self) -> Option<(u64, Revocation)> {
+        let revocations = self.changes.iter().filter_map(|(time_ms, change)| match change {
+            Change::Ordered(why) | Change::Released(_, Some(why)) => Some((*time_ms, why.clone())),
+            _ => None,
+        });
+        revocations.max_by_key(|(time_ms, _)| *time_ms)
+    }
+
     /// Whether the booking that was made at this time with these legs has released some and gone on.
     pub fn was_cut(&self, made_ms: u64, legs: u8) -> bool {
         let leaves_some = |change: &Change| matches!(change, Change::Released(gone, _) if legs & !gone != 0);
@@ -155,11 +207,15 @@ pub struct Facts {
     pub(super) displaced: Vec<(Named, Vec<Held<PoolDigest>>)>,
     /// By height and index.
     pub(super) unplaced: BTreeMap<(Height, u64), Unplaced>,
+    pub(super) attestations: Unassigned,
     /// Of the pools that lost bookings name: the units that a recovery can't withdraw here, and the closed ones.
     pub(super) bound: BTreeMap<PoolDigest, Units>,
     pub(super) closed: BTreeMap<PoolDigest, Units>,
     /// Whether a hold may have been confirmed here without a trace.
     pub(super) may_lack_bookings: bool,
+    /// Whether what is being read follows the last decided block.
+    pub(super) reads_sequel: bool,
+    pub refutation: Refutation,
 }
 
 /// What the records just before have left open.
@@ -189,19 +245,31 @@ impl Facts {
     pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
         let booked = self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds);
         let moved = self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds);
-        for held in booked.chain(moved).chain(self.unplaced.values().flat_map(|(_, holds)| holds)) {
+        let attested = self.attestations.0.values().flatten().flat_map(|own| &own.holds);
+        for held in booked.chain(moved).chain(attested).chain(self.unplaced.values().flat_map(|(_, holds)| holds)) {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
         }
     }
 
-    /// Has the units of those amendments stay off sale that no other evidence has placed.
+    /// Gives a booking its attestations.
+    pub(super) fn assign_attestations(&mut self, account: &str, booking: &Key) {
+        for attested in self.attestations.take(account, booking) {
+            self.of((account.into(), booking.to_string())).add_attestation(attested);
+        }
+    }
+
+    /// Has the units of those amendments and attestations stay off sale that no other evidence has placed.
     pub(super) fn give_up_unplaced(&mut self) {
         for Move { change, .. } in self.keys.values().flat_map(|history| &history.moves) {
             self.unplaced.remove(&(change.moment.1.0, change.moment.2.0));
         }
         let rest = std::mem::take(&mut self.unplaced).into_values();
-        self.displaced.extend(rest.map(|(key, holds)| (("the operator".into(), key), holds)));
+        self.displaced.extend(rest.map(|(key, holds)| ((OPERATOR.into(), key), holds)));
+        for Attested { author, key, holds, .. } in std::mem::take(&mut self.attestations.0).into_values().flatten() {
+            let asker = if let Author::Account(account) = author { account } else { OPERATOR.into() };
+            self.displaced.extend((!holds.is_empty()).then_some(((asker, key), holds)));
+        }
     }
 
     /// Of two answers the later counts, and of two proofs of one answer the fuller.
@@ -218,6 +286,7 @@ impl Facts {
         if let Some(twin) = twin.filter(|_| best.made.labels.is_empty()) {
             best.made.labels = twin.made.labels.clone();
         }
+        best.is_in_sequel |= twin.is_some_and(|twin| twin.is_in_sequel && twin.moment == best.moment);
         best.legs |= twin.map_or(0, |twin| twin.legs);
         let earlier = other.filter(|other| other.moment.0 != best.moment.0 && !other.made.holds.is_empty());
         self.displaced.extend(earlier.map(|earlier| (named, earlier.made.holds)));
@@ -232,6 +301,12 @@ impl Facts {
         let Leaf { author, key, operation, height, index, verdict, holds, notes, .. } = leaf;
         let (operation, remarks) = (abridged(&operation), notes.map(|notes| notes.remarks).unwrap_or_default());
         let time_ms = notes.map(|notes| notes.time_ms.0).filter(|&time_ms| time_ms > 0).unwrap_or(block_ms);
+        let (moment, legs) = ((time_ms, height.0, index.0), legs_of(holds.iter()));
+        let holds = Vec::from_iter(holds.iter().filter(|held| held.ledger == self.ledger).cloned());
+        if notes.is_some_and(|notes| notes.op == OpKind::Attest) {
+            let attested = Attested { author, key: key.to_string(), moment, verdict, remarks, holds, legs };
+            return self.attestations.0.entry(operation).or_default().push(attested);
+        }
         let account = match (author, self.operations.get(&operation)) {
             (Author::Account(account), _) => account,
             (Author::Operator(ledger), Some(Body::RevokeBooking(order))) if verdict.reason.is_none() => {
@@ -244,14 +319,12 @@ impl Facts {
                 let Some(key) = &amend.bundle.replaces else { return };
                 let (named, leg, waives) = ((amend.account.clone(), key.to_string()), amend.leg(), amend.waives);
                 let (mark, reason, moment) = (amend.mark.clone(), amend.reason.clone(), (Var(time_ms), height, index));
-                let change = Amended { ledger, leg, moment, holds: holds.to_vec(), waives, mark, reason };
-                return self.of(named).moves.push(Move { change, is_lost: true });
+                let change = Amended { ledger, leg, moment, holds, waives, mark, reason };
+                return self.of(named).moves.push(Move::proven(change, true));
             }
             (Author::Operator(ledger), None) if notes.is_some_and(|notes| notes.op == OpKind::Amend) => {
                 let has_units = ledger == self.ledger && !holds.is_empty();
-                return self
-                    .unplaced
-                    .extend(has_units.then(|| ((height.0, index.0), (key.to_string(), holds.to_vec()))));
+                return self.unplaced.extend(has_units.then(|| ((height.0, index.0), (key.to_string(), holds))));
             }
             _ => return,
         };
@@ -261,14 +334,9 @@ impl Facts {
             None if !holds.is_empty() || verdict.effect.is_some() => verdict.effect.is_none(),
             _ => return,
         };
-        let (moment, legs) = ((time_ms, height.0, index.0), legs_of(holds.iter()));
-        let holds = holds.iter().filter(|held| held.ledger == self.ledger).cloned().collect();
-        let trailer = Trailer { remarks, ..Trailer::default() };
-        let (legs_notes, labels) = (trailer.legs, Vec::new());
-        let made =
-            Made { operation, verdict, holds, legs: legs_notes, labels, trailer, is_whole: false, refers_to: None };
+        let (made, is_in_sequel) = (Made::from_leaf(operation, verdict, holds, remarks), self.reads_sequel);
         let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
-        self.add_answer((account, key.to_string()), Answered { moment, kind, made, legs });
+        self.add_answer((account, key.to_string()), Answered { moment, kind, made, legs, is_in_sequel });
     }
 
     /// Reads one of an account's records, in their order. It fails if `pool` doesn't know one of a booking's pools.
@@ -316,7 +384,7 @@ impl Facts {
                     refers_to: None,
                 };
                 let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
-                self.add_answer(named, Answered { moment, kind, made, legs });
+                self.add_answer(named, Answered { moment, kind, made, legs, is_in_sequel: self.reads_sequel });
             }
             Role::Status(state, _) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;
@@ -336,14 +404,18 @@ impl Facts {
             Role::Amended(_) => {
                 if let Some(change) = Amended::read(&record).filter(|change| change.ledger == self.ledger) {
                     let change = change.with_pools(|number| pool(number.0))?;
-                    self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move { change, is_lost: true }));
+                    self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move::proven(change, true)));
                 }
             }
             Role::Link(link) => match context.linked.take() {
                 Some((first, original)) if first == link => self.of(named).refers_to = Some(original),
                 _ => context.linked = Some((link, named.1)),
             },
-            Role::Preempted => self.of(named).is_preempted = true,
+            Role::Preempted => {
+                let (is_in_sequel, history) = (self.reads_sequel, self.of(named));
+                history.is_preempted = true;
+                history.is_preempted_in_sequel |= is_in_sequel;
+            }
             Role::Business | Role::Release(_) => {}
         }
         Some(())

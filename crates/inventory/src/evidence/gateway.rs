@@ -13,7 +13,7 @@ use chimera_types::{
 
 use crate::channels::heads::{ChannelHead, Heads};
 use crate::config::Config;
-use crate::evidence::dossier::{Dossier, Endorsement};
+use crate::evidence::dossier::{Dossier, Endorsement, Whole};
 use crate::extracts::export::{Directory, Guide};
 use crate::extracts::extract::{Extract, Public};
 use crate::extracts::shares;
@@ -101,12 +101,12 @@ impl Inventory {
 }
 
 impl GatewayLog {
-    /// Leaves out what is up to the height `kept`. Also returns the height of a snapshot whose records it can't prove, if
+    /// Leaves out what the kept chain has, unless only that numbers the pools. Also returns the height of a snapshot whose records it can't prove, if
     /// the log begins too late to make up for that.
     pub fn into_dossier(
         mut self,
         (network, partition): (&Arc<Network>, PartitionId),
-        kept: Height,
+        Whole { height: kept, knows_pools }: Whole,
         disk: PieceSource,
     ) -> (Dossier, Option<Height>) {
         let empty = Inventory::mirror(network.clone(), partition, Config::in_memory(), Vec::new());
@@ -119,22 +119,24 @@ impl GatewayLog {
             heads.note((manifest.header.hash(), height), &mirror.heads(0..mirror.sides.len()));
             // The newest has all that an older one has.
             if let Some(endorsement) = self.endorsements.remove(&height).filter(|_| dossier.snapshots.is_empty())
-                && height > kept
+                && (height > kept || !knows_pools)
                 && let Some(pieces) = mirror.endorsed_pieces(&endorsement, kept, disk)
             {
                 dossier.snapshots.push((endorsement, pieces));
             }
         }
+        let endorsed = dossier.snapshots.first().map_or(0, |(endorsement, _)| endorsement.quorum.statement.height);
+        let numbered = if knows_pools { kept } else { kept.min(endorsed) };
         self.blocks.sort_by_key(|block| block.header.draft.height);
         for block in &self.blocks {
             let (height, [Entry::Extract(extract)]) = (block.header.draft.height, &block.entries[..]) else { continue };
             let own = heads.after(block, extract).inspect(|own| heads.note((block.header.hash(), height), own));
-            if height > kept {
+            if height > numbered {
                 dossier.exhibit(&block.header).extract = own.map(|own| (own, without_outcomes(extract)));
             }
         }
         self.quorums.iter().for_each(|quorum| dossier.add_quorum(quorum));
-        let proven = dossier.snapshots.first().map_or(kept, |(endorsement, _)| endorsement.quorum.statement.height);
+        let proven = kept.max(endorsed);
         let first = self.blocks.first().map_or(Height::MAX, |block| block.header.draft.height);
         let unproven = self.snapshots.into_keys().find(|&height| height > proven).filter(|_| first > proven + 1);
         (dossier, unproven)

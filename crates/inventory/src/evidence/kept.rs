@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Key, PoolDigest};
-use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
+use chimera_ops::{Author, BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
 use chimera_types::Height;
 
+use crate::evidence::attested::Moment;
 use crate::evidence::examining::Edge;
-use crate::evidence::facts::{AtTip, Change, Facts, Kept, Move, Named};
+use crate::evidence::facts::{AtTip, Change, Facts, History, Kept, Move, Named};
+use crate::evidence::terms::Terms;
 use crate::inventory::Inventory;
 use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
 use crate::records::amended::Amended;
-use crate::records::format::{Head, LegNotes, Name, Ordinal, Role};
+use crate::records::format::{Answer, Head, LegNotes, Name, Ordinal, Role};
 use crate::records::live::{Live, legs_of};
 use crate::records::receipts::abridged;
 use crate::state::book::Book;
@@ -54,8 +56,9 @@ impl Riddles {
             let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
             let preempts = verdict.effect == Some(Effect::Preempted) || verdict.reason == Some(Reason::Preempted);
             let change = shown_by(body, verdict).map(|change| (time_ms, change));
-            let booking = facts.of((account.into(), booking.to_string()));
+            let (is_in_sequel, booking) = (answered.is_in_sequel, facts.of((account.into(), booking.to_string())));
             booking.is_preempted |= preempts;
+            booking.is_preempted_in_sequel |= preempts && is_in_sequel;
             booking.changes.extend(change);
         }
     }
@@ -89,7 +92,7 @@ impl Inventory {
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
         if is_there {
             let touched = facts.search(&side.state, &self.book.state, contested);
-            facts.compare((&side.state, &self.book.state), touched, contested, sure_up_to);
+            facts.compare((&side.state, &self.book.state), touched, contested, (edge.decided, sure_up_to));
         }
         self.end_block(true);
         is_there.then_some(())
@@ -97,7 +100,7 @@ impl Inventory {
 }
 
 impl Facts {
-    /// Finds the booking of each amendment. Returns the kept bookings that have a contested unit, or are open holds.
+    /// Finds the booking of each amendment and attestation. Returns the kept bookings that have a contested unit, or are open holds.
     fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
         let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
         for ((account, key), history) in &mut self.keys {
@@ -117,11 +120,22 @@ impl Facts {
                 history.is_told_in_full = body.is_some();
                 if let Some(Body::Book(bundle)) = body.filter(|_| !answered.made.is_whole) {
                     answered.made.legs = notes_of(bundle);
+                    let own = bundle.kept.iter().filter(|keep| keep.ledger == side.ledger);
+                    history.keeps = own.map(|keep| (keep.ledger, keep.leg, keep.from)).collect();
                 }
                 lost.extend(Key::new(key).map(|key| (account.clone(), key)));
             }
         }
         told.iter().for_each(|(account, body)| riddles.solve(self, account, body, &mut Vec::new()));
+        let asked = self.attestations.0.iter().flat_map(|(digest, all)| all.iter().map(move |own| (digest, own)));
+        let asked =
+            Vec::from_iter(asked.filter_map(|(digest, own)| match (self.operations.get(digest)?, &own.author) {
+                (Body::Attest(body), Author::Account(account)) => Some((account.clone(), body.booking.clone())),
+                (Body::Attest(body), _) => Some((body.account.clone()?, body.booking.clone())),
+                _ => None,
+            }));
+        asked.iter().chain(&lost).for_each(|(account, key)| self.assign_attestations(account, key));
+        lost.extend(asked);
         lost.iter().for_each(|(account, key)| riddles.guess(self, (account, key), None));
 
         let numbered = contested.iter().filter_map(|(digest, units)| Some((side.pools.find(digest)?, (digest, units))));
@@ -136,11 +150,14 @@ impl Facts {
         };
         let accounts = account_names(book);
         let (mut touched, mut next) = (BTreeSet::from_iter(book.holds.all()), 0);
-        while next < book.records.len() && !(contested.is_empty() && riddles.0.is_empty()) {
+        while next < book.records.len()
+            && !(contested.is_empty() && riddles.0.is_empty() && self.attestations.0.is_empty())
+        {
             next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, head, answer| {
                 touched.extend(answer.holds.iter().any(is_contested).then_some(ordinal));
                 let (booking, legs) = ((accounts[&head.name.account], &head.name.key), legs_of(answer.holds.iter()));
                 [None, Some(1..=legs)].into_iter().for_each(|legs| riddles.guess(self, booking, legs));
+                self.assign_attestations(booking.0, booking.1);
                 true
             });
         }
@@ -167,7 +184,7 @@ impl Facts {
         };
         let is_own = change.ledger == side.ledger && !change.holds.is_empty();
         let change = is_own.then(|| change.with_pools(digest)).flatten();
-        self.of(named).moves.extend(change.map(|change| Move { change, is_lost }));
+        self.of(named).moves.extend(change.map(|change| Move::proven(change, is_lost)));
     }
 
     /// Adds the amendments from the record `sure` on, of the bookings that lost blocks bear on.
@@ -200,7 +217,7 @@ impl Facts {
         (side, book): (&Side, &Book),
         mut touched: BTreeSet<Ordinal>,
         contested: &BTreeMap<PoolDigest, Units>,
-        sure_up_to: Height,
+        (decided, sure_up_to): (Height, Height),
     ) {
         let records = &book.records;
         let is_sure = |&ordinal: &Ordinal| records.head(ordinal).is_some_and(|head| head.height.0 <= sure_up_to);
@@ -210,11 +227,27 @@ impl Facts {
             Some(last) => AtTip { has_ended: false, is_confirmed: last.hold_until.0 == 0, released: last.released },
             None => AtTip { has_ended: true, ..AtTip::default() },
         };
+        let mut replaced = BTreeSet::new();
         for (named, history) in &mut self.keys {
             let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
-            let Some((account, key)) = account.zip(Key::new(&named.1)) else { continue };
+            let Some((account, key)) = account.zip(Key::new(&named.1)) else {
+                history.answer_by_attestation();
+                continue;
+            };
             let name = Name { account, key };
-            let found = records.find(&name, Ordinal::MAX);
+            let mut found = records.find(&name, Ordinal::MAX);
+            // A key has one answer, so a kept block that gives it another was never decided, or else has been voided.
+            let is_refuted = |(ordinal, head): &mut (Ordinal, Head)| {
+                let is_unsure = *ordinal >= sure || head.height.0 > decided;
+                is_unsure && records.answer(*ordinal).is_some_and(|kept| history.contradicts(head.height.0, &kept))
+            };
+            if let Some((ordinal, head)) = found.first.take_if(is_refuted) {
+                replaced.insert(ordinal);
+                (head.height.0 > decided).then(|| self.refutation.note_replaced(head.height.0));
+            }
+            if found.first.is_none() {
+                history.answer_by_attestation();
+            }
             let is_proven = |ordinal| {
                 let both = history.answered.as_ref().zip(records.answer(ordinal));
                 both.is_some_and(|(proven, kept)| proven.moment.0 == kept.time_ms.0)
@@ -247,7 +280,10 @@ impl Facts {
         }
         let accounts = account_names(book);
         // A merge may undo the later changes of a sure booking.
-        let at = |ordinal| Live::at(records, ordinal, if ordinal < sure { sure } else { Ordinal::MAX });
+        let at = |ordinal| {
+            let end = if ordinal < sure { sure } else { Ordinal::MAX };
+            Live::at(records, ordinal, end).filter(|_| !replaced.contains(&ordinal))
+        };
         let partner = |booking: &Live| at(booking.link?.other(booking.ordinal)?);
         for booking in
             touched.into_iter().filter_map(at).flat_map(|booking| [partner(&booking), Some(booking)]).flatten()
@@ -274,9 +310,20 @@ impl Facts {
             }
             let (is_revoked_by_leg, released) = (booking.answer.trailer.legs.are_revoked_singly, booking.released);
             let (hold_until, legs) = (booking.hold_until.0, booking.legs() | released);
-            history.kept = Some(Kept { moment, hold_until, is_revoked_by_leg, holds, legs, released });
+            let terms = Terms::of_kept(&booking.answer.trailer);
+            history.kept = Some(Kept { moment, hold_until, is_revoked_by_leg, holds, legs, released, terms });
             history.refers_to = original.map(|original| original.name.key.to_string());
         }
+    }
+}
+
+impl History {
+    /// Whether the lost blocks have answered the key otherwise than the kept block at this height.
+    fn contradicts(&self, height: Height, kept: &Answer) -> bool {
+        // 0.1.0 recorded no time.
+        let differs = |(time_ms, own, _): Moment| own != height || ![0, time_ms].contains(&kept.time_ms.0);
+        self.answered.as_ref().is_some_and(|proven| proven.is_in_sequel && differs(proven.moment))
+            || (self.is_preempted_in_sequel && !kept.holds.is_empty())
     }
 }
 

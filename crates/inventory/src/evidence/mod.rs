@@ -8,8 +8,9 @@
 //! 3. [`Inventory::add_kept`](crate::Inventory::add_kept) adds the kept bookings that those bear on.
 //! 4. [`weighing::weigh`] settles who has each unit, across the ledger, and writes each side's [list](crate::policy::restoring).
 //!
-//! That last step comes after the comparison of partitions, and uses only its results.
+//! If the facts [refute](refuting) the last kept blocks or the witnesses, the planner begins again without those. The last step comes after the comparison of partitions, and uses only its results.
 
+pub mod attested;
 pub mod dossier;
 pub mod examining;
 pub mod facts;
@@ -17,4 +18,6 @@ pub mod gateway;
 pub mod kept;
 pub mod moves;
 pub mod pages;
+pub mod refuting;
+pub mod terms;
 pub mod weighing;

@@ -3,7 +3,8 @@
 use chimera_ops::Held;
 use chimera_ops::wire::PoolDigest;
 
-use crate::evidence::facts::{Moment, Move};
+use crate::evidence::attested::{Attested, Moment};
+use crate::evidence::facts::Move;
 use crate::records::amended::Amended;
 
 /// Oldest first. A leg that the kept blocks have amended has only their last amendment, and later ones.
@@ -20,9 +21,22 @@ pub struct Taking {
     pub lasting: u8,
 }
 
+/// The holds after the `last` amendment of each leg.
+fn moved<'a>(first: &[Held<PoolDigest>], last: impl Fn(u8) -> Option<&'a Move>) -> Vec<Held<PoolDigest>> {
+    let now = |leg: &[Held<PoolDigest>]| last(leg[0].leg).map_or(leg, |own| &own.change.holds).to_vec();
+    first.chunk_by(|one, other| one.leg == other.leg).flat_map(now).collect()
+}
+
 impl Moves {
     /// For a booking of this time with these holds. Earlier ones are of an earlier use of the key.
-    pub fn of(mut all: Vec<Move>, made_ms: u64, holds: &[Held<PoolDigest>]) -> Moves {
+    pub fn of(mut all: Vec<Move>, mut attested: Vec<Attested>, made_ms: u64, holds: &[Held<PoolDigest>]) -> Moves {
+        attested.sort_by_key(|own| own.moment);
+        for attested in attested {
+            let earlier = || all.iter().filter(|own| own.moment().0 >= made_ms && own.moment() <= attested.moment);
+            let last = |leg| earlier().filter(|own| own.change.leg == leg).max_by_key(|own| own.moment());
+            let unproven = attested.amendments(&moved(holds, last));
+            all.extend(unproven.into_iter().map(|change| Move { change, is_lost: true, is_inferred: true }));
+        }
         all.retain(|own| own.moment().0 >= made_ms && holds.iter().any(|held| held.leg == own.change.leg));
         all.sort_by_key(|own| (own.moment(), own.is_lost));
         all.dedup_by_key(|own| own.moment());
@@ -42,8 +56,7 @@ impl Moves {
 
     /// What has become of the booking's `first` holds.
     pub fn holds(&self, first: &[Held<PoolDigest>]) -> Vec<Held<PoolDigest>> {
-        let now = |leg: &[Held<PoolDigest>]| self.last(1 << leg[0].leg).map_or(leg, |own| &own.change.holds).to_vec();
-        first.chunk_by(|one, other| one.leg == other.leg).flat_map(now).collect()
+        moved(first, |leg| self.last(1 << leg))
     }
 
     /// The booking's own, and then those of its amendments.

@@ -9,7 +9,7 @@ use chimera_ops::{Held, Lot, Units};
 use chimera_types::{LedgerId, PartitionId, encode};
 
 use crate::evidence::facts::Facts;
-use crate::local::recovery::covering;
+use crate::policy::policies::covering;
 use crate::policy::restoring::{Page, PoolWork, Story};
 use crate::reads::audit::Audit;
 
@@ -33,10 +33,32 @@ fn anywhere(sides: &BTreeMap<PartitionId, ByPool>, pool: &PoolDigest) -> Units {
     sides.values().filter_map(|pools| pools.get(pool)).fold(Units::default(), |all, units| all.union(units))
 }
 
+fn by_pool<'a>(lots: impl IntoIterator<Item = &'a (PartitionId, Lot)>) -> ByPool {
+    let mut all = ByPool::new();
+    for (_, lot) in lots {
+        let units = all.entry(PoolDigest::of(&lot.pool)).or_default();
+        *units = units.union(&lot.units);
+    }
+    all
+}
+
+/// The units that stay off sale, since a booking that nobody has proven is likely to have them.
+#[derive(Default)]
+pub struct Doubtful {
+    /// Once they are known to be unsold, these are restocked and reopened.
+    pub units: Vec<(PartitionId, Lot)>,
+    /// These were closed before the recovery, and are only restocked.
+    pub closed: Vec<(PartitionId, Lot)>,
+    /// These only lie between scattered ones, and need not exist. They are only reopened.
+    pub between: Vec<(PartitionId, Lot)>,
+}
+
 /// What the bookings mean for the ledger's units.
 #[derive(Default)]
 pub struct Claims {
     names: BTreeMap<PoolDigest, String>,
+    /// The pools that restored records name, even if their bookings have ended.
+    mentioned: BTreeSet<PoolDigest>,
     /// Those that lost bookings get back.
     taken: BTreeMap<PartitionId, ByPool>,
     /// Those of the kept bookings that were weighed, and those that these still have.
@@ -59,6 +81,10 @@ impl Claims {
 
     pub fn name(&self, pool: &PoolDigest) -> String {
         self.names.get(pool).cloned().unwrap_or_default()
+    }
+
+    pub fn mention<'a>(&mut self, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
+        self.mentioned.extend(holds.map(|held| held.pool));
     }
 
     pub fn take<'a>(&mut self, partition: PartitionId, holds: impl Iterator<Item = &'a Held<PoolDigest>>) {
@@ -107,17 +133,13 @@ impl Claims {
 
     /// Gives each side its work on the pools, takes the units that are booked or doubtful out of the audit's lists, and
     /// returns the doubtful ones.
-    pub fn settle(&self, base: PartitionId, audit: &mut Audit, lists: &mut Lists) -> Vec<(PartitionId, Lot)> {
-        let mut closing = ByPool::new();
-        for (_, lot) in audit.closed.iter().chain(&audit.closed_twice) {
-            let units = closing.entry(PoolDigest::of(&lot.pool)).or_default();
-            *units = units.union(&lot.units);
-        }
-        let (mut listed, mut withheld) = (Vec::new(), ByPool::new());
+    pub fn settle(&self, base: PartitionId, audit: &mut Audit, lists: &mut Lists) -> Doubtful {
+        let (closing, off_sale) = (by_pool(audit.closed.iter().chain(&audit.closed_twice)), by_pool(&audit.off_sale));
+        let (mut listed, mut withheld) = (Doubtful::default(), ByPool::new());
         let copied = BTreeMap::from_iter(audit.copies.keys().map(|name| (PoolDigest::of(name), name.clone())));
         audit.booked_twice.retain(|lot| !audit.copies.contains_key(&lot.pool));
         let claimed = self.taken.values().chain(self.doubtful.values()).flat_map(ByPool::keys);
-        for pool in BTreeSet::from_iter(claimed.chain(copied.keys())) {
+        for pool in BTreeSet::from_iter(claimed.chain(copied.keys()).chain(&self.mentioned)) {
             let name = copied.get(pool).cloned().unwrap_or_else(|| self.name(pool));
             let (taken, closing) = (anywhere(&self.taken, pool), of(&closing, pool));
             let (mut spare, twice) = self.spare(pool, audit.copies.get(&name).map_or(&[], |copies| copies));
@@ -140,7 +162,9 @@ impl Claims {
                 let elsewhere = if is_base { others } else { others.intersection(&of(bound, pool)) };
                 let elsewhere = elsewhere.union(&spare.remove(&partition).unwrap_or_default().without(&own));
                 let closed = if is_base || !own.is_empty() { closed.clone() } else { Units::default() };
-                if !(own.is_empty() && elsewhere.is_empty() && closed.is_empty()) {
+                // The base chain must learn of a pool that a list makes elsewhere, or it would tell that side no rules.
+                let is_news = is_base && self.mentioned.contains(pool) && !bound.contains_key(pool);
+                if is_news || !(own.is_empty() && elsewhere.is_empty() && closed.is_empty()) {
                     lists
                         .of(partition)
                         .pools
@@ -150,11 +174,21 @@ impl Claims {
             // What stays closed must not be too scattered either.
             let mut rest = covering(doubtful.union(&closed));
             withheld.insert(*pool, rest.clone());
+            let (before, by_recoveries) = audit.closures.get(&name).cloned().unwrap_or_default();
+            let stay_closed = before.without(&by_recoveries.intersection(&doubtful));
+            let existing = doubtful.union(&of(&off_sale, pool));
             let sides = self.doubtful.iter().map(|(&partition, pools)| (partition, of(pools, pool)));
             for (partition, units) in sides.chain([(base, Units::every())]) {
                 let units = units.intersection(&rest);
                 rest = rest.without(&units);
-                listed.extend((!units.is_empty()).then(|| (partition, Lot { pool: name.clone(), units })));
+                let (restocked, reopened) = (units.intersection(&existing), units.without(&stay_closed));
+                for (list, units) in [
+                    (&mut listed.units, restocked.intersection(&reopened)),
+                    (&mut listed.closed, restocked.without(&reopened)),
+                    (&mut listed.between, reopened.without(&restocked)),
+                ] {
+                    list.extend((!units.is_empty()).then(|| (partition, Lot { pool: name.clone(), units })));
+                }
             }
         }
         for (list, is_restocked) in
@@ -170,7 +204,9 @@ impl Claims {
                 !lot.units.is_empty()
             });
         }
-        listed.sort_by(|(_, one), (_, other)| one.pool.cmp(&other.pool));
+        for list in [&mut listed.units, &mut listed.closed, &mut listed.between] {
+            list.sort_by(|(_, one), (_, other)| one.pool.cmp(&other.pool));
+        }
         listed
     }
 }

@@ -8,14 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{BookingState, Held, Lot, Units};
+use chimera_ops::{BookingState, Held, Units};
 use chimera_types::{LedgerId, PartitionId};
 
-use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Moment, Named};
+use crate::evidence::attested::Moment;
+use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Named};
 use crate::evidence::moves::{Moves, Taking};
-use crate::evidence::pages::{Claims, Lists};
+use crate::evidence::pages::{Claims, Doubtful, Lists};
+use crate::evidence::terms::{KeptLeg, Terms};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
 use crate::reads::audit::Audit;
+use crate::records::format::Revocation;
 use crate::records::live::legs_of;
 
 /// What a recovery restores in one partition, for people to read.
@@ -37,8 +40,7 @@ pub struct Restored {
 pub struct Restoration {
     pub restored: BTreeMap<PartitionId, Restored>,
     pub pages: BTreeMap<PartitionId, Vec<Page>>,
-    /// The units that stay off sale, since a booking that nobody has proven is likely to have them.
-    pub doubtful: Vec<(PartitionId, Lot)>,
+    pub doubtful: Doubtful,
 }
 
 struct Booking {
@@ -57,6 +59,11 @@ struct Booking {
     replaces: Option<String>,
     /// As in [`History`].
     is_told_in_full: bool,
+    keeps: Vec<KeptLeg>,
+    /// Those that the kept blocks give it, unless it was lost.
+    terms: Terms,
+    /// When its ledger last amended it or revoked a leg. That has revoked any open replacement, for this reason.
+    intervention: Option<(u64, Revocation)>,
     /// It has given up a unit, or may have, and nothing shows how.
     is_overtaken: bool,
     /// It has released only some of its legs, which no open replacement can.
@@ -88,6 +95,13 @@ impl Booking {
     /// When these legs got their units, and whether that was in a lost block.
     fn origin(&self, legs: u8) -> (Moment, bool) {
         self.moves.last(legs).map_or((self.moment, self.title.is_lost), |last| (last.moment(), last.is_lost))
+    }
+
+    /// Gives its kept legs what they had in the booking that it replaces, once.
+    fn inherit_from(&mut self, old: &Booking) {
+        let Some(made) = self.made.as_mut().filter(|_| !self.keeps.is_empty()) else { return };
+        let (terms, amended) = (old.made.as_ref().map_or(old.terms.clone(), Terms::of_lost), old.moves.merged());
+        self.keeps.drain(..).for_each(|legs| terms.pass_on(&amended, legs, made));
     }
 
     /// It had given up a unit by this time.
@@ -145,11 +159,17 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
     let place = |booking: &Booking, key: &String| (booking.partition, booking.title.account.clone(), key.clone());
     let places = BTreeMap::from_iter(bookings.iter().enumerate().map(|(at, own)| (place(own, &own.title.key), at)));
     let (mut open, mut order) = (BTreeMap::new(), Vec::from_iter(0..bookings.len()));
+    let original = |booking: &Booking| places.get(&place(booking, booking.replaces.as_ref()?)).copied();
+    for at in 0..bookings.len() {
+        if let Some(Ok([old, new])) = original(&bookings[at]).map(|old| bookings.get_disjoint_mut([old, at])) {
+            new.inherit_from(old);
+        }
+    }
     // A later outright replacement ends an open one too.
     order.sort_by_key(|&at| bookings[at].is_unconfirmed());
     for at in order {
-        let found = bookings[at].replaces.as_ref().and_then(|key| places.get(&place(&bookings[at], key)));
-        let Some((&old_at, Ok([old, new]))) = found.map(|old| (old, bookings.get_disjoint_mut([*old, at]))) else {
+        let found = original(&bookings[at]);
+        let Some((old_at, Ok([old, new]))) = found.map(|old| (old, bookings.get_disjoint_mut([old, at]))) else {
             continue;
         };
         let (time_ms, replaced_by) = (new.moment.0, Some(new.title.key.clone()));
@@ -158,6 +178,11 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
                 old.fate.end = Some(End { state: BookingState::Replaced, revocation: None, replaced_by })
             }
             _ if new.fate.end.is_some() => {}
+            _ if let Some((since_ms, why)) = old.intervention.as_ref().filter(|(since_ms, _)| *since_ms > time_ms) => {
+                let revocation = Some(why.clone()).filter(|_| *since_ms < new.hold_until);
+                let state = if revocation.is_some() { BookingState::Revoked } else { BookingState::Expired };
+                new.fate.end = Some(End { state, revocation, replaced_by: None })
+            }
             // It may be what has replaced it.
             Some(End { state: BookingState::Replaced, replaced_by: None, .. }) => {}
             Some(_) if old.is_overtaken => new.close_replacement(ledger, time_ms),
@@ -225,6 +250,7 @@ fn sort_out(
 ) -> Result<Booking, Option<Box<Story>>> {
     let released = history.kept.as_ref().map_or(0, |kept| kept.released);
     let legs = history.kept.as_ref().map(|kept| kept.legs).or(history.answered.as_ref().map(|answered| answered.legs));
+    let terms = history.kept.as_mut().map(|kept| std::mem::take(&mut kept.terms)).unwrap_or_default();
     let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
     let (title, moment, hold_until, by_leg, holds, made) = match (history.kept.take(), history.answered.take()) {
         (Some(Kept { moment, hold_until, is_revoked_by_leg, holds, .. }), _) => {
@@ -250,13 +276,17 @@ fn sort_out(
             return Err(history.is_preempted.then(|| story.into()));
         }
     };
+    history.release_unattested(legs.unwrap_or(0) & !released);
     let was_cut = legs.is_some_and(|legs| history.was_cut(moment.0, legs));
     if was_cut && history.refers_to.is_some() {
         history.changes.push((moment.0, Change::Confirmed));
     }
     // Only a permanent booking can be amended.
-    let moves = Moves::of(std::mem::take(&mut history.moves), moment.0, &holds);
+    let moves = Moves::of(std::mem::take(&mut history.moves), std::mem::take(&mut history.attested), moment.0, &holds);
     history.changes.extend(moves.lost().map(|own| (own.moment().0, Change::Confirmed)));
+    let amended = moves.lost().filter(|own| !own.is_inferred).last();
+    let amended = amended.map(|own| (own.moment().0, Revocation::for_amendment(own.change.ledger)));
+    let intervention = amended.into_iter().chain(history.last_revocation()).max_by_key(|(time_ms, _)| *time_ms);
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
@@ -279,6 +309,9 @@ fn sort_out(
         ended_ms,
         replaces,
         is_told_in_full: history.is_told_in_full,
+        keeps: history.keeps,
+        terms,
+        intervention,
         is_overtaken: false,
         was_cut,
         may_be_kept: history.may_be_kept,
@@ -343,7 +376,16 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         claims.take(partition, booking.standing().filter(was_lost));
         if !is_lost {
             claims.retain(partition, booking.standing().filter(|held| !was_lost(held)), &booking.first_holds);
+        } else if booking.may_be_kept {
+            claims.retain(partition, booking.standing(), &booking.first_holds);
         }
+        let is_replaced = |end: &End| end.state == BookingState::Replaced;
+        let was_open = booking.replaces.is_some() && booking.is_unconfirmed() && (!is_lost || booking.may_be_kept);
+        if was_open && !booking.is_overtaken && !booking.fate.end.as_ref().is_none_or(is_replaced) {
+            let (title, fate) = (booking.title.clone().of_open_replacement(), booking.fate.clone());
+            lists.add(partition, Story { title, made: None, fate, amended: Vec::new() });
+        }
+        claims.mention(booking.first_holds.iter().filter(|_| is_lost).chain(booking.holds.iter().filter(was_lost)));
         let Booking { title, first_holds, moves, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
         let amended = moves.merged().into_iter().filter(|change| fate.keeps(change.leg));
         let amended = Vec::from_iter(amended.filter_map(|change| change.with_pools(|pool| Some(claims.name(pool)))));

@@ -1,7 +1,8 @@
 //! Restores the [amendments](crate::joint::amending) of lost blocks.
 //!
 //! Stories come in the order of their bookings, so a leg's new units may still be another kept booking's, and two may even have
-//! swapped theirs. Such a leg gives up its old units at once, and takes the new ones in a second story.
+//! swapped theirs. Such a leg gives up its old units at once, and takes the new ones in a second story. So does one that an
+//! older order to revoke would otherwise find there, since it may have moved in after that.
 
 use chimera_ops::codec::Var;
 use chimera_ops::{BookingState, Held};
@@ -62,7 +63,10 @@ impl Market<'_> {
         if let Some(open) = self.partner(&booking) {
             self.end_because(&open, BookingState::Revoked, Some(&Revocation::for_amendment(change.ledger)));
         }
-        let holds = match self.take_again((booking.name.account, booking.ordinal), &change.holds, &old) {
+        let pools = change.holds.iter().map(|held| held.pool.0 as u32);
+        let must_wait = (may_wait && self.book.summary.rules.revokes_after_lost_changes())
+            && self.await_orders_on(change.ledger, pools).is_err();
+        let holds = match !must_wait && self.take_again((booking.name.account, booking.ordinal), &change.holds, &old) {
             true => change.holds.clone(),
             false if may_wait => Vec::new(),
             false => {

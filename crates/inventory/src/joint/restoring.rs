@@ -13,7 +13,7 @@ use chimera_types::LedgerId;
 use crate::joint::Market;
 use crate::joint::options::{Offer, offers};
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
-use crate::policy::restoring::{End, Fate, Kind, Made, Story, Title, UNKNOWN_OPERATION};
+use crate::policy::restoring::{End, Fate, Kind, Made, NO_DEADLINE, Story, Title, UNKNOWN_OPERATION};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::Found;
 use crate::records::amended::Amended;
@@ -88,10 +88,11 @@ impl Market<'_> {
     /// At the end of a joint block, whose leaves have taken the indexes below `index`.
     pub fn restore(&mut self, mut index: u64) {
         let lists = Vec::from_iter(self.sides.iter().map(|side| side.state.summary.restoring.clone()));
-        let mut places = self.book.summary.restored;
+        let (mut places, mut awaits_orders) = (self.book.summary.restored, false);
         for (slot, list) in lists.iter().enumerate() {
             let Some(list) = list else { continue };
-            if list.awaited.is_some() || self.book.summary.v2.revoking[slot].done < list.older_orders {
+            awaits_orders |= self.book.summary.v2.revoking[slot].done < list.older_orders;
+            if list.awaited.is_some() || (awaits_orders && !self.book.summary.rules.revokes_after_lost_changes()) {
                 return;
             }
             places[slot] = list.place_of(places[slot]);
@@ -104,6 +105,7 @@ impl Market<'_> {
         let (mut next, mut spent) = (Vec::from_iter((0..lists.len()).map(|slot| read(slot, places[slot]))), 0);
         while spent < EXPIRY_POOLS_MAX
             && let Some(title) = next.iter().flatten().map(|(story, _)| &story.title).min().cloned()
+            && !(title.is_lost && awaits_orders)
         {
             let mut versions = Vec::new();
             for (slot, next) in next.iter_mut().enumerate() {
@@ -118,7 +120,7 @@ impl Market<'_> {
             self.restore_key(&title, &versions, Var(index));
             (spent, index) = (spent + STORY_POOLS, index + 1);
         }
-        if next.iter().all(Option::is_none) {
+        if next.iter().all(Option::is_none) && !awaits_orders {
             places.iter_mut().for_each(|place| _ = place.finished_at.get_or_insert(self.height));
         }
         self.book.summary.restored = places;
@@ -138,7 +140,12 @@ impl Market<'_> {
         }
         let find = |market: &Self| {
             let booking = Live::find(&market.book.records, name(market)?, Ordinal::MAX).ok();
-            booking.filter(|booking| booking.answer.time_ms.0 == title.time_ms)
+            booking.filter(|booking| match market.book.summary.rules.restores_replacements_exactly() {
+                true if title.is_of_open_replacement() => {
+                    market.partner(booking).is_some_and(|old| booking.replaces(&old))
+                }
+                _ => booking.answer.time_ms.0 == title.time_ms,
+            })
         };
         let amend = |market: &mut Self| {
             for change in market.amendments_in(versions) {
@@ -243,6 +250,7 @@ impl Market<'_> {
         let best = all.iter().max_by_key(|made| (made.is_whole, made.operation != UNKNOWN_OPERATION))?;
         let Made { operation, verdict, trailer, .. } = (*best).clone();
         let (mut answer, mut legs) = (Answer { operation, verdict, trailer, ..Answer::default() }, 0u8);
+        let is_exact = self.book.summary.rules.restores_replacements_exactly();
         answer.trailer.cancel_until.clear();
         answer.trailer.legs = best.legs;
         answer.trailer.legs.are_revoked_singly = all.iter().all(|made| made.legs.are_revoked_singly);
@@ -253,7 +261,11 @@ impl Market<'_> {
             (fits && own & legs == 0).then(|| legs |= own)?;
             let told =
                 made.trailer.cancel_until.iter().filter(|(leg, _)| made.holds.iter().any(|held| held.leg == *leg));
-            answer.trailer.cancel_until.extend(told);
+            let is_told = |leg| made.is_whole || (is_exact && told.clone().any(|(own, _)| *own == leg));
+            answer
+                .trailer
+                .cancel_until
+                .extend(told.clone().filter(|(_, until_ms)| !(is_exact && *until_ms == NO_DEADLINE)));
             for label in made.labels.iter().filter(|label| made.holds.iter().any(|held| held.leg == label.leg)) {
                 Label::edit(&mut answer.trailer.labels, (label.ledger, label.leg), |own| *own = label.clone());
             }
@@ -263,10 +275,7 @@ impl Market<'_> {
                 let offered = made.labels.iter().find(|label| label.leg == leg).and_then(|label| label.offer?.1);
                 let rule =
                     offered.or(side.summary.v2.policies.get(pool).and_then(|policy| policy.rules.cancel_until_ms));
-                answer
-                    .trailer
-                    .cancel_until
-                    .extend(rule.filter(|_| !made.is_whole).map(|until_ms| (leg, Var(until_ms))));
+                answer.trailer.cancel_until.extend(rule.filter(|_| !is_told(leg)).map(|until_ms| (leg, Var(until_ms))));
             }
         }
         answer.holds.sort_by_key(|held| held.leg);

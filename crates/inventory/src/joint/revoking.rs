@@ -56,7 +56,12 @@ impl Market<'_> {
         for slot in 0..self.sides.len() {
             let orders = self.sides[slot].state.summary.v2.orders.clone();
             let (mut progress, mut spent) = (self.book.summary.v2.revoking[slot], 0);
-            let due = self.sides[slot].state.summary.restoring.as_ref().map_or(u64::MAX, |list| list.older_orders);
+            let (rules, bookmark) = (self.book.summary.rules, self.book.summary.restored[slot]);
+            let due = match &self.sides[slot].state.summary.restoring {
+                Some(list) if rules.revokes_after_lost_changes() && list.has_kept_stories(bookmark) => 0,
+                Some(list) => list.older_orders,
+                None => u64::MAX,
+            };
             while spent < EXPIRY_POOLS_MAX
                 && progress.done < due
                 && let Some(order) = orders.queue.get(&progress.done)

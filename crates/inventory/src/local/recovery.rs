@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::Var;
-use chimera_ops::limits::{CLOSED_RANGES, POOLS_PER_OPERATION_MAX};
+use chimera_ops::limits::POOLS_PER_OPERATION_MAX;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Held, Lot, Run, Units};
+use chimera_ops::{Held, Lot, Units};
 use chimera_types::{
     Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Signature, ValidatorSet, encode,
 };
@@ -16,6 +16,7 @@ use crate::channels::introduction::Introduction;
 use crate::channels::{Item, Spread};
 use crate::local::amends::Amends;
 use crate::policy::mending::{Mending, Retelling};
+use crate::policy::policies::covering;
 use crate::policy::restoring::Restoring;
 use crate::policy::rewinds::Cut;
 use crate::pools::change::Change;
@@ -26,16 +27,6 @@ use crate::state::side::Side;
 use crate::state::track::Track;
 
 pub const RECOVERY_TAG: u8 = 4;
-/// Half of what a pool's closures may have.
-const CLOSED_RUNS_MAX: usize = CLOSED_RANGES.most / 2;
-
-/// What is closed for the sake of these units: just they, or if they are too scattered, all from the first to the last.
-pub fn covering(units: Units) -> Units {
-    match *units.runs() {
-        [Run { first, .. }, .., Run { last, .. }] if units.runs().len() > CLOSED_RUNS_MAX => Run { first, last }.into(),
-        _ => units,
-    }
-}
 
 /// What one side must change. [`crate::reconcile`] works it out from all of the ledger's sides.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -46,10 +46,11 @@ impl Side {
         self.pools.change(pool, Change::Leave, &self.pools.free(pool).intersection(units).without(&unsettled));
     }
 
-    /// For the units of a booking that this ledger would have let stand. The operator's lists reopen those that are here
-    /// already, so they are withdrawn in the end.
+    /// For the units of a booking that this ledger would have let stand. The operator's lists may reopen them, and its stock
+    /// files restock them, so in the end they are both withdrawn and closed.
     pub fn keep_off_sale(&mut self, name: &str, units: &Units) {
-        let here = self.among_present(name, units);
+        let takes_all = self.summary.rules.withdraws_overruled_units() && self.summary.restoring.is_some();
+        let here = if takes_all { units.clone() } else { self.among_present(name, units) };
         self.withhold(name, &units.without(&here));
         if let Some(list) = self.summary.restoring.as_mut().filter(|_| !here.is_empty()) {
             let work = list.pools.get(name).cloned().unwrap_or_default();
@@ -116,15 +117,18 @@ impl Side {
             let gone = list.withdrawn.get(name).cloned().unwrap_or_default();
             self.learn_of(&Lot { pool: name.clone(), units: taken.union(&elsewhere.without(&gone)) });
             let Some(pool) = self.pools.find(&PoolDigest::of(name)) else { continue };
-            // The base chain counts these as stocked, even if their booking didn't come back. They are closed then.
+            // The base chain counts these as stocked, even if their booking has ended meanwhile.
             self.pools.supply(pool, &taken.without(overruled));
             self.put_away(name, &elsewhere.union(overruled));
             let units = overruled.without(elsewhere).without(&self.among_present(name, overruled));
             if !units.is_empty() {
-                let news = Item::Withdrawn(Lot { pool: name.clone(), units: units.clone() });
-                match is_base {
-                    true => self.receive(news),
-                    false => _ = self.send(self.base, &news),
+                let lot = Lot { pool: name.clone(), units: units.clone() };
+                let closure = self.summary.rules.withdraws_overruled_units().then(|| Item::Overruled(lot.clone()));
+                for news in [Item::Withdrawn(lot)].into_iter().chain(closure) {
+                    match is_base {
+                        true => self.receive(news),
+                        false => _ = self.send(self.base, &news),
+                    }
                 }
                 withdrawn.push((pool, units));
             }

@@ -10,7 +10,7 @@ use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::wire::Bundle;
-use chimera_ops::{PoolRules, Reason, Units};
+use chimera_ops::{PoolRules, Reason, Run, Units};
 use chimera_types::{Hash, LedgerId};
 use rpds::HashTrieMapSync;
 
@@ -180,5 +180,16 @@ impl BorshDeserialize for Policies {
         Vec::deserialize_reader(reader)?.into_iter().for_each(|(pool, policy)| policies.set(pool, policy));
         policies.begin_block();
         Ok(policies)
+    }
+}
+
+/// Half of what a pool's closures may have.
+const CLOSED_RUNS_MAX: usize = CLOSED_RANGES.most / 2;
+
+/// What is closed for the sake of these units: just they, or if they are too scattered, all from the first to the last.
+pub fn covering(units: Units) -> Units {
+    match *units.runs() {
+        [Run { first, .. }, .., Run { last, .. }] if units.runs().len() > CLOSED_RUNS_MAX => Run { first, last }.into(),
+        _ => units,
     }
 }

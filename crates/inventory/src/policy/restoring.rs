@@ -7,9 +7,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use chimera_ops::codec::Var;
 use chimera_ops::limits::{KEY, LEGS_MAX, MARK, OPTION_POOLS, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Effect, Held, Units, Verdict};
+use chimera_ops::{BookingState, Effect, Held, Remarks, Units, Verdict};
 use chimera_types::{Entry, Hash, Height, LedgerId, encode};
 
 use crate::records::amended::Amended;
@@ -21,6 +22,8 @@ pub const PAGE_TAG: u8 = 7;
 const BYTES_PER_WORK: usize = 8;
 /// In place of the operation's digest, which a ledger's gateway isn't told.
 pub const UNKNOWN_OPERATION: [u8; 16] = [0; 16];
+/// In place of the deadline of a leg that is known to have none, whatever its pools' rules say.
+pub const NO_DEADLINE: Var = Var(u64::MAX);
 
 /// The order puts a booking before whatever refers to it from the same block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,6 +49,17 @@ pub struct Title {
     pub key: String,
 }
 
+impl Title {
+    /// For the end of a kept replacement that was still held. It comes before its original's story, which would end it otherwise.
+    pub fn of_open_replacement(self) -> Title {
+        Title { is_lost: false, time_ms: 0, kind: Kind::Hold, ..self }
+    }
+
+    pub fn is_of_open_replacement(&self) -> bool {
+        (self.is_lost, self.time_ms, self.kind) == (false, 0, Kind::Hold)
+    }
+}
+
 /// A key's answer, with only one ledger's holds.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Made<P> {
@@ -61,6 +75,14 @@ pub struct Made<P> {
     pub is_whole: bool,
     /// The booking that it amends, or would replace.
     pub refers_to: Option<String>,
+}
+
+impl<P> Made<P> {
+    /// With only what a certificate shows.
+    pub fn from_leaf(operation: [u8; 16], verdict: Verdict, holds: Vec<Held<P>>, remarks: Remarks) -> Made<P> {
+        let (trailer, (legs, labels)) = (Trailer { remarks, ..Trailer::default() }, Default::default());
+        Made { operation, verdict, holds, trailer, legs, labels, is_whole: false, refers_to: None }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -176,7 +198,7 @@ pub struct PoolWork {
     /// Those that bookings get back in other partitions. A copy that is free here goes, and a base chain counts them as stocked.
     pub elsewhere: Units,
     pub closed: Units,
-    /// Those of kept bookings that only another ledger has ended. No page lists any.
+    /// Those of bookings that only another ledger has ended or left out. No page lists any.
     pub overruled: Units,
 }
 
@@ -216,7 +238,8 @@ pub struct Restoring {
     pub awaited: Option<Hash>,
     pub stories: Tree<u32, Bytes>,
     pub pools: Tree<String, PoolWork>,
-    /// So many orders to revoke are older than what was lost, and are carried out first. Later ones wait.
+    /// So many orders to revoke are older than the recovery. They are carried out between the stories of kept bookings
+    /// and those of lost ones, which may be later than they. Any other orders wait.
     pub older_orders: u64,
     pub bytes: u64,
     /// The side's settled height when it last put the list's free units away.
@@ -254,6 +277,11 @@ impl Restoring {
     pub fn place_of(&self, bookmark: Bookmark) -> Bookmark {
         let plan = Some(self.plan);
         if bookmark.plan == plan { bookmark } else { Bookmark { plan, ..Bookmark::default() } }
+    }
+
+    /// Whether stories of kept bookings may be left at the book's bookmark.
+    pub fn has_kept_stories(&self, bookmark: Bookmark) -> bool {
+        self.awaited.is_some() || self.read(self.place_of(bookmark)).is_some_and(|(story, _)| !story.title.is_lost)
     }
 
     /// The story at a bookmark, and the bookmark after it.

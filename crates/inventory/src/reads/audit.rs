@@ -12,9 +12,9 @@ use chimera_types::{BLOCK_BYTES_MAX, Hash, Identity, LedgerId, Network, Partitio
 use crate::channels::Item;
 use crate::inventory::Inventory;
 use crate::local::amends::Moves;
-use crate::local::recovery::{Approved, Repair, covering};
+use crate::local::recovery::{Approved, Repair};
 use crate::policy::mending::Retelling;
-use crate::policy::policies::Policy;
+use crate::policy::policies::{Policy, covering};
 use crate::reads::census::{Census, Holding};
 use crate::reads::policy_audit::PolicyAudit;
 
@@ -30,6 +30,8 @@ pub struct Audit {
     pub closed: Vec<(PartitionId, Lot)>,
     /// The same for those that the operator has closed already. Reopening their whole pool won't open them either.
     pub closed_twice: Vec<(PartitionId, Lot)>,
+    /// By pool, what is closed already, and the part of that which earlier recoveries have closed.
+    pub(crate) closures: BTreeMap<String, (Units, Units)>,
     /// The free units that stay on sale, also those on their way.
     pub on_sale: Vec<Lot>,
     /// Units that two partitions have booked.
@@ -137,6 +139,9 @@ fn compare_units(
         if is_forgotten && policy == Policy::default() {
             audit.repair(base).issue.push(Lot { pool: name.clone(), units: Units::default() });
         }
+        if !policy.closed.is_empty() {
+            audit.closures.insert(name.clone(), (policy.closed.clone(), policies.doubtful(&name)));
+        }
         audit.place_units((&name, policy.closed), holdings, transits.remove(&name).unwrap_or_default(), base, doubtful);
     }
     // The operator may have kept those closed because of a lost booking.
@@ -219,6 +224,10 @@ impl Audit {
                     is_whole && (received == sent || !(doubtful.contains(&to) || would_reopen || would_close));
                 if !is_kept {
                     self.renumber(from, to, sent.max(received));
+                }
+                let is_forgotten = |count| to == base && received < count && count <= channel.acknowledged();
+                for (_, lot) in side.withdrawals.iter().filter(|&&(count, _)| is_forgotten(count)) {
+                    add(&mut transits.entry(lot.pool.clone()).or_default().forgotten, &lot.units);
                 }
                 for item in side.undelivered(to, received) {
                     match item {
@@ -317,7 +326,7 @@ impl Audit {
             add(&mut on_sale, &stays.without(&going));
             add(&mut listed, &going);
             add(&mut kept, &stays);
-            self.off_sale.extend(lot(name, going).map(|lot| (partition, lot)));
+            self.off_sale.extend(lot(name, going.without(&transit.forgotten)).map(|lot| (partition, lot)));
         }
         self.on_sale.extend(lot(name, on_sale));
         // After the free copies have left, so that every side closes these.

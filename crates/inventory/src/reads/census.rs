@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chimera_ops::{Sent, Units};
-use chimera_types::{Handover, Hash, LedgerId, PartitionId, SetId, Sets, ValidatorSet};
+use chimera_ops::{Lot, Sent, Units};
+use chimera_types::{Handover, Hash, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet};
 
 use crate::channels::introduction::Introduction;
 use crate::channels::table::Channels;
@@ -18,6 +18,8 @@ use crate::policy::orders::SentOrder;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::Round;
 use crate::policy::siblings::Siblings;
+use crate::records::format::Role;
+use crate::state::side::Side;
 
 /// One side's state at one block.
 pub struct Census {
@@ -39,6 +41,8 @@ pub struct Census {
     channels: Channels,
     base_handovers: Arc<Vec<Arc<Handover>>>,
     sent_orders: Vec<SentOrder>,
+    /// What the operator has withdrawn here, each with the count of the transfer that tells the base chain.
+    pub(super) withdrawals: Vec<(u64, Lot)>,
     pub(super) pools: BTreeMap<String, Holding>,
 }
 
@@ -50,6 +54,8 @@ pub(super) struct Holding {
     pub issued: Units,
     /// On a base chain, what a recovery has closed.
     pub doubtful: Units,
+    /// On a base chain, the partitions that it tells of the pool.
+    pub holders: Vec<PartitionId>,
     pub policy: Policy,
     pub retired: bool,
 }
@@ -57,6 +63,14 @@ pub(super) struct Holding {
 impl Census {
     pub(super) fn lacks_charter(&self, ledger: LedgerId) -> bool {
         ledger != self.set.id.ledger && !self.openings.charters.contains_key(&ledger)
+    }
+
+    /// Whether a base chain will take stock for a partition. A recovery connects any addition that it has forgotten.
+    pub fn allows(&self, network: &Network, partition: PartitionId) -> bool {
+        let is_known =
+            partition.is_opened() || network.began_with(partition) || self.openings.added.contains_key(&partition);
+        let is_allowed = |member: &LedgerId| *member == self.set.id.ledger || self.partners.contains(member);
+        !is_known || network.ledgers_of(partition).iter().all(is_allowed)
     }
 
     /// The sides that a base chain has opened, each with its first set.
@@ -121,6 +135,17 @@ impl Census {
     }
 }
 
+fn withdrawals(side: &Side) -> Vec<(u64, Lot)> {
+    let (keys, mut all) = (&side.keys, Vec::new());
+    let is_withdrawal = |&ordinal: &u64| keys.head(ordinal).is_some_and(|head| head.role == Role::Release(None));
+    for answer in (0..keys.len()).filter(is_withdrawal).filter_map(|ordinal| keys.answer(ordinal)) {
+        for sent in answer.verdict.business.iter().flat_map(|business| business.sent.iter()) {
+            all.extend(answer.holds.iter().map(|held| (sent.count, side.lot(held))));
+        }
+    }
+    all
+}
+
 impl Inventory {
     /// The block must have been executed, and not pruned. `sets` are this partition's.
     pub fn census(&mut self, ledger: LedgerId, block: Hash, sets: &Sets) -> Option<Census> {
@@ -137,7 +162,8 @@ impl Inventory {
                 let doubtful =
                     records.iter().filter_map(|all| all.get(&pool)).fold(Units::default(), |all, more| all.union(more));
                 let policy = side.summary.v2.policies.get_or_default(pool);
-                (side.pools.name_text(pool), Holding { removable, bound, issued, doubtful, policy, retired })
+                let holders = if side.partition == side.base { side.holders(pool) } else { Vec::new() };
+                (side.pools.name_text(pool), Holding { removable, bound, issued, doubtful, holders, policy, retired })
             };
             Census {
                 set: if side.summary.set.id.is_unknown() { sets.first(ledger) } else { &side.summary.set }.clone(),
@@ -157,6 +183,7 @@ impl Inventory {
                 channels: side.summary.channels.clone(),
                 base_handovers: side.summary.base_handovers.clone(),
                 sent_orders: side.summary.v2.orders.sent.values().cloned().collect(),
+                withdrawals: if side.partition == side.base { Vec::new() } else { withdrawals(side) },
                 pools: side.pools.numbers().map(holding).collect(),
             }
         });

@@ -64,7 +64,13 @@ impl<'a> PolicyAudit<'a> {
     pub fn policy(&self, name: &str) -> Policy {
         let own = &self.sides[&self.base];
         let remembered = own.policy(name).cloned().unwrap_or_default();
-        let knowing = || self.ahead.iter().filter_map(|side| Some((side.heard, side.policy(name)?)));
+        // Under rules 4 a recovery's list could make a pool on a side that nobody ever told its policy.
+        let was_told = |side: &&&Census| {
+            side.policy(name) != Some(&Policy::default())
+                || own.pools.get(name).is_none_or(|pool| pool.holders.contains(&side.introduction.peer()))
+                || side.mending.plan.is_none()
+        };
+        let knowing = || self.ahead.iter().filter(was_told).filter_map(|side| Some((side.heard, side.policy(name)?)));
         let is_outdated = |own: Heard| knowing().any(|(other, _)| own.is_surely_before(other));
         let mut later = knowing().filter(|&(heard, _)| !is_outdated(heard)).map(|(_, policy)| policy);
         let policy = later.next().unwrap_or(&remembered);

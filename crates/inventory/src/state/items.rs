@@ -60,6 +60,7 @@ impl Side {
                 (self.summary.has_left, self.summary.next_to_leave) = (has_left, has_left.then_some(0));
             }
             Item::Left(_) => {}
+            Item::Overruled(lot) => self.close_overruled(lot),
             Item::Kept(lot) => self.learn_of(&lot),
             Item::Restated(name, policy) => self.restate(&name, policy),
             Item::PoolRules(pool, rules) => self.set_rules(&pool, rules),

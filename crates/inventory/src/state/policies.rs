@@ -4,7 +4,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Units};
 
 use crate::channels::{Item, Spread};
-use crate::policy::policies::Policy;
+use crate::policy::policies::{Policy, covering};
 use crate::policy::quotas::News;
 use crate::state::side::{Side, SideV2};
 
@@ -67,6 +67,17 @@ impl Side {
             self.edit_doubts(pool, |units| units.union(&lot.units));
         } else {
             self.withhold_everywhere(lot, spread);
+        }
+    }
+
+    /// On the base chain. Another partition's word closes only units that are withdrawn.
+    pub fn close_overruled(&mut self, Lot { pool: name, units }: Lot) {
+        let is_due = self.partition == self.base && self.summary.rules.withdraws_overruled_units();
+        let Some(pool) = is_due.then(|| self.pool_for(&name)).flatten() else { return };
+        let stocked = self.pools.issued(pool).map(|issued| issued.intersection(&units)).unwrap_or_default();
+        let lot = Lot { pool: name, units: covering(units.without(&stocked)) };
+        if !lot.units.is_empty() {
+            self.withhold_everywhere(&lot, &Spread { origin: self.base, older: Vec::new() });
         }
     }
 

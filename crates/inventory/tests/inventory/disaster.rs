@@ -34,7 +34,7 @@ impl Recovered {
             let own = list.iter().filter(|(_, lot)| lot.pool == pool);
             own.fold(Units::default(), |all, (_, lot)| all.union(&lot.units)).into()
         };
-        [&self.audit.off_sale, &self.audit.closed, &self.restoration.doubtful].map(units)
+        [&self.audit.off_sale, &self.audit.closed, &self.restoration.doubtful.units].map(units)
     }
 }
 
@@ -64,6 +64,12 @@ pub fn account() -> (Author, Identity) {
 
 pub fn operator(ledger: LedgerId) -> (Author, Identity) {
     (Author::Operator(ledger), secret(110 + ledger).identity())
+}
+
+/// That of a plan without witnesses, whose kept blocks are all known to be decided.
+pub fn edge_of(chain: &Chain, ledger: LedgerId) -> Edge {
+    let block = chain.tips[&ledger];
+    Edge { ledger, block, decided: chain.height(&block), may_lack_bookings: true }
 }
 
 impl Disaster {
@@ -118,7 +124,9 @@ impl Disaster {
             log.endorsements.insert(header.draft.height, Endorsement { manifest, quorum, guide });
             log.snapshots.insert(header.draft.height, store(pieces(frozen.unwrap()), &mut disk));
             spoil(&mut log);
-            (chain.id, log.into_dossier((&NETWORK, chain.id), 0, &mut |hash| disk.get(hash).cloned()).0)
+            let (kept, ledger) = (self.kept.chain(name), role.0.operator().unwrap_or(HOTEL));
+            let whole = kept.app.whole_up_to(edge_of(kept, ledger)).unwrap();
+            (chain.id, log.into_dossier((&NETWORK, chain.id), whole, &mut |hash| disk.get(hash).cloned()).0)
         };
         let own = role.0.operator().map_or("hotel", |ledger| &NETWORK.ledger(ledger).name);
         [own, "hotel+rail"].map(dossier).into()
@@ -126,14 +134,13 @@ impl Disaster {
 
     /// Makes a ledger's plan, and decides its recovery in each partition. No page is delivered yet.
     pub fn begin(&mut self, ledger: LedgerId, papers: &Papers) -> Recovered {
+        self.begin_altered(ledger, papers, |_| ())
+    }
+
+    pub fn begin_altered(&mut self, ledger: LedgerId, papers: &Papers, alter: impl Fn(&mut Recovered)) -> Recovered {
         let (now_ms, mut sides, mut facts) = (self.now_ms(), BTreeMap::new(), BTreeMap::new());
         let (mut contested, mut appraisals) = (BTreeMap::new(), Vec::new());
-        let edge = |chain: &Chain| Edge {
-            ledger,
-            block: chain.tips[&ledger],
-            decided: chain.height(&chain.tips[&ledger]),
-            may_lack_bookings: true,
-        };
+        let edge = |chain: &Chain| edge_of(chain, ledger);
         let mut chains = Vec::from_iter(self.kept.chains.iter_mut().filter(|chain| chain.tips.contains_key(&ledger)));
         for chain in &mut chains {
             let mut own = Vec::from_iter(papers.iter().filter(|(at, _)| *at == chain.id).map(|(_, own)| own.clone()));
@@ -151,11 +158,13 @@ impl Disaster {
         let doubtful = BTreeSet::from(LOST.map(|name| NETWORK.partition_named(name).unwrap()));
         let mut audit = reconcile(&NETWORK, &sides, NETWORK.base_chain(ledger), &doubtful);
         let restoration = weigh(facts, NETWORK.base_chain(ledger), &mut audit);
+        let mut plan = Recovered { ledger, audit, restoration, appraisals };
+        alter(&mut plan);
         for chain in chains {
-            chain.recover(ledger, Hash::of("plan", &(ledger, now_ms)), audit.repairs[&chain.id].clone());
+            chain.recover(ledger, Hash::of("plan", &(ledger, now_ms)), plan.audit.repairs[&chain.id].clone());
             chain.time_ms = now_ms + 10;
         }
-        Recovered { ledger, audit, restoration, appraisals }
+        plan
     }
 
     /// Gives each side its pages while it is solo.

@@ -96,7 +96,7 @@ proptest! {
             (everywhere, on_sale) = (everywhere.union(&here), on_sale.union(&pool.free));
         }
         prop_assert!(sold.intersection(&on_sale).is_empty());
-        let doubtful = plan.restoration.doubtful.iter().filter(|(_, lot)| lot.pool == "room");
+        let doubtful = plan.restoration.doubtful.units.iter().filter(|(_, lot)| lot.pool == "room");
         let listed = doubtful.fold(everywhere, |all, (_, lot)| all.union(&lot.units));
         // The hotel's plan can't list the rooms of a bundle that only the railway's ends. They are withdrawn.
         let ended = feed(&mut kept).into_iter().filter(|change| change.revoked_by.as_deref() == Some("rail"));

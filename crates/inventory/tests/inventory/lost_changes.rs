@@ -1,0 +1,113 @@
+//! A recovery puts the lost changes of bookings in their order, and infers those that no certificate shows by itself.
+
+use chimera_ops::BookingState::*;
+use chimera_ops::{Outcome, Reason};
+use serde_json::{Value, json};
+
+use crate::amending_legs::{amendment, of_room, reseat};
+use crate::disaster::*;
+use crate::evidence::{held, on_sale};
+use crate::harness::*;
+use crate::keeping::rebook;
+use crate::pulling::set_rules;
+use crate::revoking_legs::by_leg;
+
+fn lose_all(disaster: &mut Disaster, ops: impl IntoIterator<Item = Value>) -> Vec<(Value, Outcome)> {
+    ops.into_iter().map(|op| (op.clone(), disaster.lose(op))).collect()
+}
+
+fn assert_as_before(Disaster { lost, kept }: &mut Disaster, keys: &[&str]) {
+    for key in keys {
+        assert_eq!(kept.main().app.read_booking(ACCOUNT, key), lost.main().app.read_booking(ACCOUNT, key), "{key}");
+    }
+}
+
+#[test]
+fn a_revocation_that_only_the_base_chain_has_kept_ends_just_the_bookings_that_were_in_its_pool() {
+    let mut disaster = Disaster::after(|world| {
+        world.stock("hotel", "suite", "0-3", "hotel+rail");
+        ["left", "stayed", "returned"].into_iter().for_each(|key| _ = world.send(trip(key, 1)));
+    });
+    let moves = [reseat("out", "left", "suite", 0), reseat("aside", "returned", "suite", 1)];
+    let mut history = lose_all(&mut disaster, moves.map(of_room));
+    disaster.lose(json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"}));
+    history.extend(lose_all(&mut disaster, [of_room(reseat("back", "returned", "room", 2)), trip("later", 1)]));
+    std::mem::swap(disaster.kept.chain("hotel"), disaster.lost.chain("hotel"));
+    disaster.recover(&certificates_with_operations(&history));
+    let keys = ["left", "stayed", "returned", "later"];
+    assert_eq!(keys.map(|key| disaster.kept.main().state(key)), [Booked, Revoked, Booked, Booked]);
+    assert_as_before(&mut disaster, &keys);
+}
+
+#[test]
+fn an_attestation_restores_the_booking_as_it_found_it() {
+    let keys = ["moved", "paid", "cut", "gone", "new"];
+    for has_operations in [true, false] {
+        let mut disaster = Disaster::after(|world| {
+            let ops = [trip("moved", 1), held(trip("paid", 1)), trip("cut", 1), trip("gone", 1)];
+            ops.into_iter().for_each(|op| _ = world.send(op));
+        });
+        let unseen = [
+            trip("new", 1),
+            of_room(reseat("leak", "moved", "room", 5)),
+            amend("confirm", "pay", "paid"),
+            with(amend("cancel", "shorten", "cut"), "legs", vec![1]),
+            amend("cancel", "undo", "gone"),
+        ];
+        lose_all(&mut disaster, unseen);
+        let shown = lose_all(&mut disaster, keys.map(|key| amend("attest", &format!("of-{key}"), key)));
+        let plan = disaster.recover(&match has_operations {
+            true => certificates_with_operations(&shown),
+            false => certificates(shown.iter().map(|(_, outcome)| outcome)),
+        });
+        disaster.load_lists(&plan);
+        // Only the operation has the key of a booking that nothing else proves.
+        assert_as_before(&mut disaster, &keys[..4 + usize::from(has_operations)]);
+        assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), "0,3,6-9");
+    }
+}
+
+#[test]
+fn a_held_replacement_stays_revoked_once_its_original_was_amended_or_lost_a_leg() {
+    let revoke = json!({"op": "revoke", "key": "k", "ledger": "hotel", "partition": "hotel+rail", "account": ACCOUNT,
+        "booking": "old", "reason": "leak"});
+    for change in [of_room(reseat("k", "old", "room", 5)), revoke] {
+        let mut disaster = Disaster::after(|_| ());
+        let history = lose_all(&mut disaster, [by_leg("old"), held(rebook("open", "old", json!({}), 9)), change]);
+        disaster.recover(&certificates_with_operations(&history));
+        assert_eq!(disaster.kept.main().state("open"), Revoked);
+        assert_as_before(&mut disaster, &["old", "open"]);
+    }
+}
+
+#[test]
+fn a_kept_replacement_that_ended_before_its_original_keeps_its_own_end() {
+    for last in [rebook("new", "old", json!({}), 8), of_room(reseat("k", "old", "room", 5))] {
+        let mut disaster = Disaster::after(|world| {
+            [trip("old", 1), held(rebook("open", "old", json!({}), 9))].into_iter().for_each(|op| _ = world.send(op))
+        });
+        lose_all(&mut disaster, [amend("cancel", "undo", "open"), last]);
+        let papers = disaster.gateway(account(), |_| ());
+        disaster.recover(&papers);
+        assert_eq!(disaster.kept.main().state("open"), Cancelled);
+        assert_as_before(&mut disaster, &["old", "open", "new"]);
+    }
+}
+
+#[test]
+fn a_kept_leg_has_its_mark_and_its_waiver_through_any_number_of_replacements() {
+    for (field, value, refusal) in [("mark", json!("used"), Some(Reason::Marked)), ("waive", json!(true), None)] {
+        for kept in 0..=2 {
+            let note = of_room(with(amendment("note", "a"), field, value.clone()));
+            let ops = [trip("a", 1), note, rebook("b", "a", json!({}), 8), rebook("c", "b", json!({}), 9)];
+            let mut disaster = Disaster::after(|world| {
+                set_rules(world, &["room"], json!({"cancel_until_ms": 5}));
+                ops[..kept].iter().for_each(|op| _ = world.send(op.clone()));
+            });
+            let history = lose_all(&mut disaster, ops[kept..].to_vec());
+            disaster.recover(&certificates_with_operations(&history));
+            assert_as_before(&mut disaster, &["c"]);
+            assert_eq!(disaster.kept.send(amend("cancel", "refund", "c")).reason, refusal);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! How rules 5 carry out a recovery's lists.
+
+use super::Rules;
+
+impl Rules {
+    /// Orders to revoke wait for the lost changes of kept bookings, which may have left their pools by then.
+    pub fn revokes_after_lost_changes(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// The units of a booking that didn't come back are withdrawn and closed everywhere, and not only closed on their side.
+    pub fn withdraws_overruled_units(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// A list can end a held replacement ahead of its original, and give a kept leg its deadline or none.
+    pub fn restores_replacements_exactly(self) -> bool {
+        self >= Rules::V5
+    }
+}
