@@ -13,7 +13,7 @@ use crate::data_dir::{self, ADDITIONS, DataDir};
 use crate::handover_store::{epochs_in, file_of, read_in};
 use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
-use crate::sides::BIRTHS;
+use crate::sides::{BIRTHS, Sides};
 use crate::{Config, PermitFile, files, journals, partners, read_key, read_network_of};
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
@@ -46,12 +46,16 @@ impl OnDamage {
 pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     let from = &config.data_dir;
     ensure!(from.exists(), "there is no data directory {}", from.display());
-    let (source, _) = lock_validators_disk(config)?;
+    let (source, allowed) = lock_validators_disk(config)?;
     ensure!(!source.is_empty()? && !source.is_unused()?, "{} holds nothing yet", from.display());
     let (age, network) = (source.read_label()?, source.network());
     let served = config.served_ledgers(&network, &source.identity())?;
+    let partitions = data_dir::partitions_in(from, &network)?;
+    let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(|&own| source.has_joined(own));
+    let births = Sides::open(from, false)?.births;
+    on_damage.judge(find_absent(allowed.into_iter().filter(has_run).chain(births.logged()), &partitions, &network))?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
-    for partition in data_dir::partitions_in(from, &network)? {
+    for partition in partitions {
         folders.extend([source.store_path(partition), source.handovers_path(partition)]);
     }
 
@@ -90,8 +94,7 @@ pub fn copy_archive(
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
     let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
     let ledger = role.archived().context("a permit is for an archive")?;
-    let absent = network.partitions_of(ledger).find(|listed| !partitions.contains(listed));
-    on_damage.judge(absent.map(|listed| format!("the folder of {} is missing", network.partition_name(listed))))?;
+    on_damage.judge(find_absent(network.partitions_of(ledger), &partitions, &network))?;
     make_copy(config, to, |partial| {
         let mut heights = Vec::new();
         for partition in partitions {
@@ -124,6 +127,11 @@ fn copy_running(
         }
     }
     Ok(Err(damage.unwrap_or_else(|| format!("blocks of {} are missing", network.partition_name(partition)))))
+}
+
+fn find_absent(mut due: impl Iterator<Item = PartitionId>, found: &[PartitionId], network: &Network) -> Option<String> {
+    let absent = due.find(|partition| !found.contains(partition))?;
+    Some(format!("the folder of {} is missing", network.partition_name(absent)))
 }
 
 /// Reads back a partition's log, its snapshot and its handovers: all of the `own` ledgers', and others' since that snapshot.

@@ -74,6 +74,10 @@ impl Births {
         self.record.logged.contains(&partition)
     }
 
+    pub fn logged(&self) -> impl Iterator<Item = PartitionId> {
+        self.record.logged.iter().copied()
+    }
+
     /// Returns whether it is news that the key has left the ledger.
     ///
     /// Nobody brings such a validator's base chain up to date, or mends it. So that may not list a side which has yet to hand

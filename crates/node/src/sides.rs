@@ -31,7 +31,7 @@ pub(crate) struct Sides {
     versions: BTreeMap<LedgerId, u64>,
     /// The latest set of each of a validator's base chains, and whom that allows.
     pub partners: BTreeMap<LedgerId, (SetId, BTreeSet<LedgerId>)>,
-    births: Births,
+    pub births: Births,
     /// A task is writing the births, and whether they have changed since it took them.
     is_storing: bool,
     has_news: bool,

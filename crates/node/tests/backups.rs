@@ -46,6 +46,9 @@ fn damage_to_a_log_a_snapshot_or_a_handover_fails_the_backup_and_leaves_nothing(
         victims.iter().for_each(flip);
     }
     back_up(&config, &backup, OnDamage::Fail).unwrap();
+    std::fs::remove_dir_all(&store).unwrap();
+    let refusal = back_up(&config, &backup.with_extension("next"), OnDamage::Fail).unwrap_err();
+    assert!(refusal.to_string().contains("the folder of hotel is missing"));
 }
 
 #[test]
