@@ -9,7 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::BorshSerialize;
-use chimera_types::{Hash, LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
+use chimera_types::{CHARTERED_FROM, Hash, LEDGERS_PER_PARTITION_MAX, Network, PartitionId};
 
 use crate::{Feed, ListBookings, OpError, Search, nfc};
 
@@ -19,6 +19,9 @@ const SEARCH: &str = "search";
 /// It begins the position in a feed of all partitions.
 const ALL: &str = "all";
 const DIGEST_BYTES: usize = 6;
+/// No network lists this many partitions. [`FeedCursors::day`] stands under this id, so that clients of 0.4.0 take it.
+const DAY_ID: PartitionId = PartitionId::listed(CHARTERED_FROM - 1);
+const DAY_MS: u64 = 86_400_000;
 
 /// The beginning that all cursors of one read share.
 pub struct CursorScope(String);
@@ -74,7 +77,7 @@ pub struct FeedCursor {
     pub moves: Bookmark,
     /// For each of the partition's ledgers, how many recoveries that may have lost blocks the reader has come past.
     pub rewinds: [u8; LEDGERS_PER_PARTITION_MAX],
-    /// A digest of those recoveries.
+    /// A digest of those recoveries. Without any it may name an [opening](FeedCursor::take_opening).
     pub lineage: u64,
 }
 
@@ -91,6 +94,16 @@ impl FeedCursor {
     /// Whatever is left of the oldest records.
     pub const START: FeedCursor = FeedCursor::both(Bookmark { next: 0, gaps_end: Bookmark::END });
     pub const NOW: FeedCursor = FeedCursor::both(Bookmark { next: Bookmark::END, gaps_end: 0 });
+
+    pub fn has_passed_recovery(&self) -> bool {
+        self.rewinds != [0; _]
+    }
+
+    /// Removes the number that tells which opening of its partition it is of. If a recovery has lost one without a trace, the
+    /// next has the same id and counts its records anew.
+    pub fn take_opening(&mut self) -> Option<u64> {
+        (!self.has_passed_recovery() && self.lineage > 0).then(|| std::mem::take(&mut self.lineage))
+    }
 
     const fn both(place: Bookmark) -> FeedCursor {
         FeedCursor { changes: place, moves: place, rewinds: [0; _], lineage: 0 }
@@ -136,7 +149,23 @@ impl Feed {
 
 /// A position in each partition that has been read. The others are read from their beginning.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct FeedCursors(pub BTreeMap<PartitionId, FeedCursor>);
+pub struct FeedCursors {
+    pub positions: BTreeMap<PartitionId, FeedCursor>,
+    /// Its reader misses nothing that the others had before this day. Cursors of 0.4.0 have none.
+    day: Option<u64>,
+}
+
+impl FeedCursors {
+    /// It `is_complete` if it has a position in each of the party's partitions.
+    pub fn date(&mut self, now_ms: u64, is_complete: bool) {
+        self.day = self.day.filter(|_| !is_complete).or(Some(now_ms / DAY_MS));
+    }
+
+    /// Whether a partition that it has yet to read may have lost changes for its reader, by pruning up to that time.
+    pub fn is_overtaken(&self, partition: PartitionId, pruned_ms: u64) -> bool {
+        !self.positions.contains_key(&partition) && self.day.is_some_and(|day| day <= pruned_ms / DAY_MS)
+    }
+}
 
 impl FromStr for FeedCursors {
     type Err = OpError;
@@ -145,14 +174,16 @@ impl FromStr for FeedCursors {
         let mut parts = text.split(',');
         parts.next().filter(|&first| first == ALL).ok_or_else(CursorScope::foreign)?;
         let one = |part: &str| part.split_once('=').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
-        parts.map(one).collect::<Option<_>>().map(FeedCursors).ok_or_else(not_a_cursor)
+        let mut positions: BTreeMap<_, FeedCursor> = parts.map(one).collect::<Option<_>>().ok_or_else(not_a_cursor)?;
+        Ok(FeedCursors { day: positions.remove(&DAY_ID).map(|day| day.changes.next), positions })
     }
 }
 
 impl fmt::Display for FeedCursors {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(ALL)?;
-        self.0.iter().try_for_each(|(partition, at)| write!(f, ",{partition}={at}"))
+        self.positions.iter().try_for_each(|(partition, at)| write!(f, ",{partition}={at}"))?;
+        self.day.iter().try_for_each(|day| write!(f, ",{DAY_ID}={day}"))
     }
 }
 
@@ -253,5 +284,20 @@ impl ListBookings {
         let following = || self.partitions(network).ok()?.into_iter().chain(opened).find(|&id| id > partition);
         let (partition, at) = next.map(|next| (partition, next)).or_else(|| Some((following()?, 0)))?;
         Some(self.scope(network).cursor(format_args!("{partition}.{at}.{count}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pruning_of_changes_since_a_cursor_was_complete_overtakes_it_in_a_new_partition() {
+        let mut cursors: FeedCursors = "all,0=5".parse().unwrap();
+        cursors.date(100 * DAY_MS + 7, true);
+        cursors.date(120 * DAY_MS, false);
+        let cursors: FeedCursors = cursors.to_string().parse().unwrap();
+        let overtakes = |(partition, day)| cursors.is_overtaken(PartitionId::listed(partition), day * DAY_MS);
+        assert_eq!([(1, 99), (1, 100), (0, 100u64)].map(overtakes), [false, true, false]);
     }
 }

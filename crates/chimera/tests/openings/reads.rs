@@ -99,3 +99,14 @@ fn invented_partitions_in_a_token_cost_a_lookup_no_reads() {
     let read = json!({"op": "read_booking", "booking": "flight", "after": [invented(0), invented(8_000)]});
     assert_eq!(first_answer(&net, &read)["booking"]["state"], "booked");
 }
+
+#[test]
+fn a_feed_takes_no_cursor_of_another_opening_of_its_partition() {
+    let net = up_with(APART, "1");
+    book(&net, "trip", "air+bus");
+    let page = |cursor: Option<&str>| ask(&net, 0, json!({"op": "feed", "partition": "air+bus", "cursor": cursor}));
+    let next = page(None)["next"].take();
+    let of_0_4_0 = next.as_str().unwrap().strip_suffix(".0.0.0.0.1").unwrap();
+    assert_eq!([next.as_str(), Some(of_0_4_0)].map(|cursor| page(cursor)["next"] == next), [true; 2]);
+    assert_eq!(page(Some(&format!("{of_0_4_0}.0.0.0.0.2")))["error"]["code"], "cursor_pruned");
+}

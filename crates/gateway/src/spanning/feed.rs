@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use chimera_admission::{FOLLOWER_WORK, Permit};
 use chimera_ops::limits::PAGE_DEFAULT;
@@ -15,7 +15,7 @@ use tokio::sync::broadcast::error::TryRecvError;
 use tokio::time::Instant;
 
 use super::records::{How, Parts, Records};
-use super::span::{Answered, PART_WAIT_MAX, Span};
+use super::span::{Answered, Failure, PART_WAIT_MAX, Span};
 use crate::errors;
 use crate::queries::PROBE_INTERVAL_MS;
 use crate::shared::Phase;
@@ -102,6 +102,9 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
         let answered = records.partitions().into_keys().filter(|&partition| records.has_answered(partition));
         passed_over.extend(Vec::from_iter(answered.filter(is_cut_off)));
     }
+    let is_awaited = |&partition: &PartitionId| !records.is_settled(partition);
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    page.cursors.date(now_ms, page.unfinished.is_empty() && !passed_over.iter().any(is_awaited));
     Ok(Outcome {
         changes: Some(merge(page.changes.into_values(), |change| change.time_ms)),
         moves: feed.ledger.as_ref().map(|_| page.moves),
@@ -184,7 +187,8 @@ impl Page {
     }
 
     fn part(&self, feed: &Feed, partition: PartitionId, share: usize, follow: bool) -> Operation {
-        let (cursor, limit) = (self.cursors.0.get(&partition).map(ToString::to_string), Some(share.max(1) as u32));
+        let (cursor, limit) =
+            (self.cursors.positions.get(&partition).map(ToString::to_string), Some(share.max(1) as u32));
         Operation::Feed(Feed { ledger: feed.ledger.clone(), cursor, limit, follow, ..Feed::default() })
     }
 
@@ -197,7 +201,11 @@ impl Page {
             let fits = is_empty || (self.len() < limit && self.change_count + changes.len() <= limit);
             self.unfinished.extend((!fits || more == Some(true)).then_some(partition));
             let Some((_, position)) = next.as_deref().and_then(CursorScope::split).filter(|_| fits) else { continue };
-            self.cursors.0.insert(partition, position.parse()?);
+            if pruned_ms.is_some_and(|pruned_ms| self.cursors.is_overtaken(partition, pruned_ms)) {
+                let failure = Outcome { pruned_ms, ..Outcome::error(None, errors::pruned_cursor()) };
+                return Err(span.failure_in(partition, Failure(failure.into())));
+            }
+            self.cursors.positions.insert(partition, position.parse()?);
             self.pruned_ms = self.pruned_ms.max(pruned_ms);
             self.tokens.extend(token.filter(|_| !is_empty).map(|token| (partition, token)));
             let name = || Some(span.name(partition));

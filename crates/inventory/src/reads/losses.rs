@@ -146,6 +146,7 @@ impl Inventory {
             || self.timed_cuts(set.ledger).any(is_out_of_time)
             || self.is_of_lost_era(height, time_ms)
             || sets.has_ended_without(set, header)
+            || (self.cuts(None).next().is_none() && sets.precedes_opening(set))
     }
 
     /// Whether the block's epoch and its height lie on different sides of a cut.
