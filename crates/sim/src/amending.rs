@@ -71,6 +71,8 @@ impl World {
     fn may_need_a_pull(&self, (ledger, booking): (LedgerId, &str), to: &Destination, draft: &Draft) -> bool {
         let (books, pool) = (&self.books, pool_named(&to.pools[0]));
         let here = books.arrived.iter().filter(|(unit, at)| (unit.0, unit.1, **at) == (ledger, pool, draft.partition));
+        // An earlier move in this block may have taken one.
+        let here = here.filter(|(unit, at)| books.places.get(unit) == Some(at));
         let is_at_hand = |unit: &Unit| match books.bookings.iter().find(|(_, holder)| holder.units.contains(unit)) {
             Some((key, _)) => key == booking,
             // This very block may send it home.

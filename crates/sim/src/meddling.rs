@@ -26,6 +26,8 @@ const FLOOD_BATCHES: usize = 16;
 const FLOOD_COMMANDS: usize = 4;
 /// One block may be on its way when the victim's batch comes.
 const FLOOD_BATCHES_AHEAD_MAX: usize = 2;
+/// The work a second that a leader allows every account.
+const ACCOUNT_RATE_MIN: u64 = 300_000;
 /// More than a block of three ledgers can append.
 const FEIGNED_RECORDS: u64 = 450_000;
 
@@ -365,12 +367,16 @@ impl World {
                     Absence::Stale => victims.len() > 1,
                 })
             };
+            // After each batch of the backlog, its own account waits for its limit, whether or not there is a flood.
+            let mut throttled_until_ms = 0;
             for (index, block) in below.into_iter().enumerate() {
                 let last = block.entries.iter().rposition(|entry| backlog.contains(entry));
-                if last.is_some() {
+                if let Some(last) = last {
                     passed.clear();
+                    let work = self.work_of(block.header.draft.partition, &block.entries[last]).unwrap_or(0);
+                    throttled_until_ms = block.header.draft.time_ms + work * 1_000 / ACCOUNT_RATE_MIN;
                 }
-                if is_excused(index, block.header.hash()) {
+                if block.header.draft.time_ms < throttled_until_ms || is_excused(index, block.header.hash()) {
                     continue;
                 }
                 let behind = &block.entries[last.unwrap_or(0)..];
@@ -387,6 +393,11 @@ impl World {
             self.coverage.reach(Path::FloodOnFork);
         }
         Ok(())
+    }
+
+    fn work_of(&self, partition: PartitionId, batch: &Entry) -> Option<u64> {
+        let Entry::Application(bytes) = batch else { return None };
+        Batch::open(&self.network, partition, bytes)?.decode(&self.network, partition, &mut Default::default())
     }
 
     pub fn ancestors(&self, block: &Block) -> impl Iterator<Item = &Block> {

@@ -162,13 +162,12 @@ impl World {
         let sets = self.processes[seat.process].hosts[&seat.partition].replica.sets();
         let serves = |peer: &Identity, id: SetId| sets.get(id).is_some_and(|set| set.weight_of(peer) > 0);
         for peer in to.iter().filter(|peer| self.cast.cards.iter().any(|card| card.identity == **peer)) {
-            let last_block = |handover: &Arc<Handover>| {
-                let id = handover.set.id;
-                serves(peer, id.previous()).then_some(handover.header.draft.height)
-            };
+            let last_block = |id: SetId| Some(sets.handover(id.next())?.header.draft.height);
             let in_office = sets.latest_ids().into_iter().any(|id| serves(peer, id));
-            let steps = sets.following(&sets.first_ids());
-            let last = steps.filter_map(|step| last_block(&step.handover)).max().unwrap_or(0);
+            // Damage may have taken an opening, so no walk from the first sets finds them all.
+            let earlier = |latest: SetId| (0..latest.epoch).map(move |epoch| SetId { epoch, ..latest });
+            let retired = sets.latest_ids().into_iter().filter(|id| !id.is_unknown()).flat_map(earlier);
+            let last = retired.filter(|&id| serves(peer, id)).filter_map(last_block).max().unwrap_or(0);
             let too_new = blocks.iter().map(|block| block.header.draft.height).find(|&height| height > last);
             ensure!(in_office || too_new.is_none(), "P8: {} left at {last}, and got {too_new:?}", self.name_of(peer));
         }
