@@ -286,6 +286,10 @@ impl World {
         self.processes[seat.process].sides.seen.insert((set.ledger, seat.partition), None);
         self.trace_seat(seat, || format!("begins the side of {set:?} as {standing:?}"));
         let process = &self.processes[seat.process];
+        let must_know = process.last_votes.is_some() && self.cast.is_sound(set.ledger);
+        let is_fooled = self.restarts.has_lost_votes(seat, set.ledger)
+            && !process.hosts[&seat.partition].replica.is_lost(set.ledger);
+        ensure!(!(must_know && is_fooled), "{seat:?} overlooks its last votes for ledger {}", set.ledger);
         // A base chain's log that was old and was trusted counts against the bound.
         let is_new =
             !self.openings.voted.contains(&(seat, set.ledger)) || process.excused || !self.cast.is_sound(set.ledger);

@@ -70,6 +70,12 @@ impl Restarts {
         is_right
     }
 
+    /// Whether it has voted for a ledger, and has yet to rejoin on a log that may lack those votes.
+    pub fn has_lost_votes(&self, seat: Seat, ledger: LedgerId) -> bool {
+        self.waits.get(&(seat, ledger)).is_some_and(|wait| wait.lost)
+            && self.unlogged(seat, &Acceptor::default()).contains(&ledger)
+    }
+
     pub fn note_decision(&mut self, seat: Seat, ledger: LedgerId, now: Micros) {
         if let Some(wait) = self.waits.get_mut(&(seat, ledger)) {
             wait.stalled |= now >= wait.decided_at + STALL;
