@@ -22,7 +22,9 @@ during the whole rejoin. Such a validator still asks its witnesses before it vot
 | End it after a linearizable read of the other ledger | It needs polling while that ledger is dark, and can't mend a ledger that has no quorum any more. |
 | Let the base chain's word override the loss | It can't tell damage before the opening from damage after it. |
 
-**What is left.** A partition that has decided no joint block between the repair and the other ledger's handover still counts the newcomer as lost there.
+**What is left.** A partition that has decided no joint block between the repair and the other ledger's handover still counts the newcomer as lost there. A model that tested this fix showed that on real
+processes, where a third ledger had yet to open its side. Two mends were weighed, and neither was built. To count that ledger as unborn would also undo the mark that keeps a recovery's newcomer from being a witness. And `validators set`
+can't refuse the change until a roll call tells an unborn side from a lost one.
 
 **Cost.** One more record in the log. No format changed.
 
