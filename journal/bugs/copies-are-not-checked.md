@@ -8,7 +8,7 @@
 
 **Fix.** Both read the copy back: the log for unrepaired gaps, every piece of the snapshot, and the handovers. They fail on damage or a missing folder, and leave nothing. A recovery can need a copy of a damaged disk, so `--with-damage` makes one. Both copy `partners/`.
 
-**Still so.** Without executing the base chain, the commands can't tell that a whole folder is gone if it is an added or chartered one's at a validator, or an opened one's at an archive.
+**Still so.** `validator backup` doesn't notice that an added partition's or a chartered base chain's whole folder is gone, since that may have been installed while the validator was stopped.
 
 **Cost.** Each copy is read once more. A stopped validator is down for that much longer, which wasn't measured.
 

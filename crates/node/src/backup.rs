@@ -90,11 +90,13 @@ pub fn copy_archive(
     on_damage: OnDamage,
 ) -> Result<Vec<(String, Option<Height>)>> {
     let (network, from) = (read_network_of(config)?, &config.data_dir);
+    // This comes first, since a folder is made before it is recorded.
+    let births = Sides::open(from, false)?.births;
     let partitions = data_dir::partitions_in(from, &network)?;
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
     let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
     let ledger = role.archived().context("a permit is for an archive")?;
-    on_damage.judge(find_absent(network.partitions_of(ledger), &partitions, &network))?;
+    on_damage.judge(find_absent(network.partitions_of(ledger).chain(births.logged()), &partitions, &network))?;
     make_copy(config, to, |partial| {
         let mut heights = Vec::new();
         for partition in partitions {

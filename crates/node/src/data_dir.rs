@@ -5,7 +5,7 @@
 //! unused              `init` has begun here, and no process has started since
 //! backup              empty: this is a backup, and no process has started on it
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
-//! births              which sides had opened before the key had this disk, and where it has voted on it
+//! births              which sides had opened before the key had this disk, and where it has voted on it, or an archive has a log
 //! known-charters      the charters that it has taken on
 //! partners/           the base handovers of ledgers whose base chains the process doesn't run
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions
@@ -108,7 +108,8 @@ impl Folders {
                 Some(partition) if !partition.is_opened() => folders.known.push(partition),
                 // A gateway follows a partner's base chain too.
                 None if !is_shared && is_mirror(&store)? => folders.awaiting.push(store),
-                _ if !is_shared || owner::is_listed(&store)? => return Err(unknown(folder, &store)),
+                // A folder that can't be read fails later, and alone.
+                _ if !is_shared || owner::is_listed(&store).unwrap_or(false) => return Err(unknown(folder, &store)),
                 Some(partition) => folders.known.push(partition),
                 None => folders.awaiting.push(store),
             }

@@ -31,3 +31,16 @@ fn a_partition_with_the_longest_name_opens_and_one_that_cannot_be_opened_stops_n
     stock(&site, "third", &ledgers.join("+"));
     eventually("the trouble's end", || (!is_stalled()?).then_some(()));
 }
+
+#[test]
+fn an_archive_that_has_lost_such_a_partitions_folder_is_not_copied() {
+    let mut site = Site::generate_for("air,bus,hotel,rail", &[("a", "1,1,1,1".into())]);
+    site.start_all();
+    site.add_archive("vault", "hotel");
+    site.write("stock.csv", "ledger,pool,units,partition\nhotel,room,0-9,hotel+rail");
+    site.run("hotel", "stock import stock.csv").ok();
+    eventually("its record", || site.path("data/vault/births").exists().then_some(()));
+    site.kill("vault");
+    std::fs::remove_dir_all(site.path("data/vault/hotel+rail.store")).unwrap();
+    site.local("archive copy --config vault.archive.toml --to copy").fails_with("the folder of hotel+rail is missing");
+}

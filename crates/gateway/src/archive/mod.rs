@@ -117,7 +117,7 @@ impl Desk {
             let Holding { height, epoch, current_at, trouble } = holdings.get(&partition).cloned().unwrap_or(opening);
             let lag = current_at.unwrap_or(self.started).elapsed();
             let is_behind = current_at.is_none() || lag > LAG_MAX;
-            let trouble = trouble.or(is_behind.then_some("it is behind, or reaches no quorum of the validators"));
+            let trouble = trouble.or(is_behind.then_some("it is behind, or reaches no validator or too few"));
             let status = PartitionStatus { height, epoch, lag_seconds: lag.as_secs_f64(), trouble };
             (network.partition_name(partition).into(), status)
         };
