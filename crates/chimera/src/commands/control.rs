@@ -91,9 +91,14 @@ impl Selected {
         operation: impl Fn(String, String, Vec<String>) -> Operation,
     ) -> Result<ExitCode> {
         let Selected { connection, ledger, keys, pools, dry_run, .. } = self;
-        let whole = operation(keys.of(done, pools), ledger.clone(), pools.clone());
-        if self.is_listed && !dry_run && (!keys.is_known || pools.len() == 1) && bulk::fits(&whole) {
-            return show(&connection.send(whole).await?, self.json);
+        if self.is_listed && !dry_run && pools.len() == 1 {
+            let only = operation(keys.of(done, pools), ledger.clone(), pools.clone());
+            let mut outcome = connection.send_for(Some(&keys.key), only.into()).await?;
+            // Only the command's key repeats it. A certificate needs the operation's.
+            if !(self.json && outcome.is_final()) {
+                outcome.key = Some(keys.key.clone());
+            }
+            return show(&outcome, self.json);
         }
         self.ensure_known().await?;
         if !dry_run {

@@ -231,14 +231,18 @@ impl Connection {
     }
 
     pub async fn send(&self, request: impl Into<Request>) -> Result<Outcome> {
-        let mut request = request.into();
+        let request = request.into();
+        self.send_for(request.op.key().map(str::to_owned).as_deref(), request).await
+    }
+
+    /// `key` is the one with which the user can repeat the command.
+    pub async fn send_for(&self, key: Option<&str>, mut request: Request) -> Result<Outcome> {
         request.assurance = request.assurance.or(self.assurance);
         let op = &request.op;
         op.validate()?;
         let client = op.operator_role().map_or(&self.client, |ledger| self.operator(ledger));
-        let key = op.key().map(str::to_owned);
         client.send(request).await.map_err(|error| match key {
-            Some(key) => unanswered(error, repeat_advice(&key)),
+            Some(key) => unanswered(error, repeat_advice(key)),
             None => anyhow::Error::from(error).context("the read failed"),
         })
     }
@@ -362,6 +366,7 @@ async fn status_of(probe: &Client) -> Result<Status> {
 pub struct Key {
     /// Repeating a command with the same key gives the first result [default: a random one]
     #[arg(id = Key::ID, long = "key", value_name = "KEY", help_heading = None)]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
 }
 

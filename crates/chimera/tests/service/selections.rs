@@ -121,3 +121,21 @@ fn a_key_acts_once_on_a_pool_however_that_is_selected() {
         site.run("account", "book hotel:home/caf\u{e9}").ok();
     }
 }
+
+#[test]
+fn a_command_names_only_the_key_with_which_it_can_be_repeated() {
+    let mut site = Site::generate_with(&[("h", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.book("trip");
+    let said = site.run("hotel", "close --ledger hotel home").ok().out;
+    let key = said.strip_prefix("Committed: key ").and_then(|rest| rest.split(',').next()).unwrap();
+    site.run("hotel", "reopen --ledger hotel home").ok();
+    site.run("hotel", &format!("close --ledger hotel home --key {key}")).ok();
+    site.run("account", "book hotel:home").ok();
+    site.run("hotel", "close --ledger hotel home --key=").exits(2);
+
+    site.kill("r");
+    let revoke = "revoke --ledger hotel room --keep-open --reason price --key mine --timeout 2";
+    let ran = site.run("hotel", revoke).exits(4);
+    assert!((ran.out + &ran.err).contains("key mine"));
+}
