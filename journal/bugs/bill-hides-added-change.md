@@ -6,8 +6,6 @@
 
 **Cause.** An account's feed has such changes and the hotel's statement doesn't count them, so the reckoning passed over them, whatever they showed of the hotel's rooms.
 
-**Fix.** Such a change may only repeat the state and units of the booking's last counted change.
+**An attempt that was undone.** Such a change could only repeat the state and units of the booking's last counted change. But if a booking was made before the earlier statement, nothing tells a true change of its partner's leg from a forged one. A model that tested the fix showed that an account's own true feed then failed after any such change, which is ordinary use.
 
-**Cost.** The reckoning keeps a hash for each standing booking. If a booking was made before the earlier statement, nothing tells a true change of its partner's leg from a forged one, so both are refused. Whoever checks their own feed leaves those out, as `statement --check` and the simulator do.
-
-**Test.** `a_bill_cannot_hide_units_in_a_change_to_another_ledgers_leg` in `inventory/tests/inventory/statements.rs`.
+**The bug is open**, and `known-issues/scripts/reconcile-passes-added-change` shows it. A fix must know whether it is given a ledger's feed or an account's, or must return the changes that it has proven.

@@ -1,13 +1,10 @@
 //! Checks a statement against a feed, that of the account or that of the ledger.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-
-use chimera_types::Hash;
 
 use crate::limits::LEGS_MAX;
 use crate::wire::{Key, PoolDigest};
-use crate::{BookingState, Change, Details, Hold, Lines, Outcome, Total, Turnover, Units};
+use crate::{Change, Details, Hold, Lines, Outcome, Total, Turnover, Units};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
@@ -21,14 +18,9 @@ pub enum Mismatch {
     Count { stated: u64, found: u64 },
     #[error("the feed has as many changes as the statement, but not the same ones in the same order")]
     Hash,
-    #[error(
-        "a change to another ledger's leg shows units of this ledger that the statement doesn't prove; \
-         a bill has no such change, and from an account's own feed it can be left out"
-    )]
-    Unproven,
 }
 
-/// It takes changes one by one, and keeps only a hash for each booking that stands. It verifies no certificate.
+/// It takes changes one by one, so any number needs little memory. It verifies no certificate.
 pub struct Reckoning<'a> {
     partition: &'a Option<String>,
     stated: &'a Turnover,
@@ -36,9 +28,7 @@ pub struct Reckoning<'a> {
     total: Total,
     height: u64,
     lines: Lines,
-    /// What each booking has of the ledger, by the changes that were counted.
-    standing: BTreeMap<String, Hash>,
-    flaw: Option<Mismatch>,
+    is_spoiled: bool,
 }
 
 impl<'a> Reckoning<'a> {
@@ -63,14 +53,11 @@ impl<'a> Reckoning<'a> {
             total,
             height: start,
             lines: Lines::default(),
-            standing: BTreeMap::new(),
-            flaw: None,
+            is_spoiled: false,
         })
     }
 
-    /// Takes a feed's next change, and passes over one of another partition, account or period.
-    ///
-    /// An account's feed also has changes to other ledgers' legs. Those may only repeat what counted ones have shown.
+    /// Takes a feed's next change, and passes over one that the statement doesn't cover.
     pub fn add(&mut self, change: &Change) {
         let Turnover { ledger, account, .. } = self.stated;
         let is_here = change.partition.is_none() || change.partition == *self.partition;
@@ -82,18 +69,14 @@ impl<'a> Reckoning<'a> {
                 |hold: &Hold| (hold.leg, PoolDigest::of(&hold.pool), Units::from_iter(hold.units.iter().copied()));
             Vec::from_iter(all.iter().filter(|hold| hold.ledger == *ledger).map(part))
         });
-        let shown = Hash::of("chimera/5/standing", &(change.state, &holds));
-        if !change.concerns(ledger) {
-            let is_repeat = holds.is_empty() || self.standing.get(&change.booking) == Some(&shown);
-            if !(is_repeat && released.is_empty()) {
-                self.flaw.get_or_insert(Mismatch::Unproven);
-            }
+        let concerns_it = match &change.amended {
+            Some(amended) => amended.ledger == *ledger,
+            None if change.released.is_empty() => !holds.is_empty(),
+            None => !released.is_empty(),
+        };
+        if !concerns_it {
             return;
         }
-        match change.state {
-            BookingState::Booked | BookingState::Held => self.standing.insert(change.booking.clone(), shown),
-            _ => self.standing.remove(&change.booking),
-        };
         if change.height != self.height {
             self.total = self.total.after(self.height, &std::mem::take(&mut self.lines));
             self.height = change.height;
@@ -103,7 +86,7 @@ impl<'a> Reckoning<'a> {
         let Some(booking) =
             Key::new(&change.booking).filter(|_| is_tidy && holds.iter().all(|hold| usize::from(hold.0) < LEGS_MAX))
         else {
-            return self.flaw = Some(Mismatch::Malformed);
+            return self.is_spoiled = true;
         };
         let notes = change.legs.iter().filter(|note| holds.iter().chain(&released).any(|hold| hold.0 == note.leg));
         let details = Details {
@@ -121,25 +104,12 @@ impl<'a> Reckoning<'a> {
 
     pub fn finish(self) -> Result<(), Mismatch> {
         let (found, stated) = (self.total.after(self.height, &self.lines), self.stated.total());
-        if self.flaw == Some(Mismatch::Malformed) {
+        if self.is_spoiled {
             Err(Mismatch::Malformed)
         } else if found.count != stated.count {
             Err(Mismatch::Count { stated: stated.count, found: found.count })
-        } else if found.hash != stated.hash {
-            Err(Mismatch::Hash)
         } else {
-            self.flaw.map_or(Ok(()), Err)
-        }
-    }
-}
-
-impl Change {
-    /// Whether this ledger's statements count it, as they do unless it changes only other ledgers' legs.
-    pub fn concerns(&self, ledger: &str) -> bool {
-        let changed = if self.released.is_empty() { &self.holds } else { &self.released };
-        match &self.amended {
-            Some(amended) => amended.ledger == ledger,
-            None => changed.iter().any(|hold| hold.ledger == ledger),
+            (found.hash == stated.hash).then_some(()).ok_or(Mismatch::Hash)
         }
     }
 }

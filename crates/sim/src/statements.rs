@@ -56,10 +56,7 @@ impl World {
                         continue;
                     }
                     let mut reckoning = Reckoning::new(statement, earlier).map_err(|problem| problem.to_string())?;
-                    let stated = statement.statement.as_ref();
-                    let counted =
-                        changes.iter().filter(|change| stated.is_some_and(|own| change.concerns(&own.ledger)));
-                    counted.for_each(|change| reckoning.add(change));
+                    changes.iter().for_each(|change| reckoning.add(change));
                     let (verdict, height) = (reckoning.finish(), statement.height);
                     ensure!(
                         verdict.is_ok(),

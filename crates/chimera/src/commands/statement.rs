@@ -55,12 +55,11 @@ pub async fn run(Args { partition, ledger, account, check, since, cursor, key, t
 
 async fn reckon(connection: &Connection, mut feed: Feed, statement: &Outcome, earlier: Option<&Outcome>) -> Result<()> {
     let (mut reckoning, mut pruned_ms) = (Reckoning::new(statement, earlier)?, None);
-    let ledger = &statement.statement.as_ref().context("the outcome has no statement")?.ledger;
     loop {
         let request = following(statement.token.as_ref(), Operation::Feed(feed.clone()));
         let page = connection.send(request).await.and_then(succeeded).context("the feed can't be read")?;
         let changes = page.changes.unwrap_or_default();
-        changes.iter().filter(|change| change.concerns(ledger)).for_each(|change| reckoning.add(change));
+        changes.iter().for_each(|change| reckoning.add(change));
         (feed.cursor, pruned_ms) = (page.next, pruned_ms.max(page.pruned_ms));
         if page.more != Some(true) || changes.last().is_some_and(|last| Some(last.height) >= statement.height) {
             break;

@@ -127,28 +127,6 @@ fn no_other_changes_add_up_to_it_and_its_certificate_covers_every_field() {
 }
 
 #[test]
-fn a_bill_cannot_hide_units_in_a_change_to_another_ledgers_leg() {
-    let mut world = World::stocked();
-    let opening = draw(&mut world, HOTEL);
-    trade().into_iter().for_each(|(op, _)| _ = world.send(op));
-    let (drawn, [changes, _]) = (draw(&mut world, HOTEL), feeds(&mut world, HOTEL));
-    let at = changes.iter().position(|change| !change.concerns("hotel")).unwrap();
-    let edits: [fn(&mut Change); 3] = [
-        |change| change.booking = "never made".into(),
-        |change| change.holds[0].units.push(9),
-        |change| change.released = change.holds.clone(),
-    ];
-    for earlier in [None, Some(&opening)] {
-        assert_eq!(reckon(&drawn, &changes, earlier), Ok(()));
-        for edit in edits {
-            let mut edited = changes.clone();
-            edit(&mut edited[at]);
-            assert_eq!(reckon(&drawn, &edited, earlier), Err(Mismatch::Unproven));
-        }
-    }
-}
-
-#[test]
 fn an_operators_statement_passes_only_for_its_account_and_with_nothing_added() {
     let (mut world, op) = (World::stocked(), with(statement("june", HOTEL), "account", ACCOUNT));
     let (drawn, request) = (world.send(op.clone()), chimera_ops::Request::from_value(op).unwrap());
