@@ -6,6 +6,6 @@
 
 **Fix.** The planner ends an open replacement at its original's later amendment or revocation, and hands a kept leg's terms on. Under rules 5 a list can end a kept replacement ahead of its original, and say that a leg has no deadline.
 
-**Test.** The last three in `lost_changes.rs`, and the random histories of `full_evidence.rs`.
+**Test.** Those of replacements and kept legs in `lost_changes.rs`, and the random histories of `full_evidence.rs`.
 
 **Cost.** One more story for each such replacement.

@@ -27,6 +27,8 @@ const OPERATOR: &str = "the operator";
 
 pub enum Change {
     Confirmed,
+    /// This ledger changed one of its legs, which it can only in a permanent booking.
+    Amended(LedgerId),
     /// It was held until this time at least.
     Extended(u64),
     /// A cancel or a revocation took those of these legs that no earlier change had.
@@ -84,15 +86,9 @@ pub struct Move {
     pub change: Amended<PoolDigest>,
     /// If not, it is in the kept blocks for sure.
     pub is_lost: bool,
-    /// Only an attestation shows it, so it may be earlier than its moment.
-    pub is_inferred: bool,
 }
 
 impl Move {
-    pub fn proven(change: Amended<PoolDigest>, is_lost: bool) -> Move {
-        Move { change, is_lost, is_inferred: false }
-    }
-
     pub fn moment(&self) -> Moment {
         let (time_ms, height, index) = self.change.moment;
         (time_ms.0, height.0, index.0)
@@ -149,13 +145,16 @@ impl History {
         self.changes.extend(short.map(|own| (own.moment.0, Change::Released(legs & !own.legs, None))));
     }
 
-    /// The time and the reason of the last revocation of any of its legs.
-    pub fn last_revocation(&self) -> Option<(u64, Revocation)> {
+    /// When any ledger amended it or revoked a leg, in order. That has revoked any open replacement, for this reason.
+    pub fn interventions(&self) -> Vec<(u64, Revocation)> {
         let revocations = self.changes.iter().filter_map(|(time_ms, change)| match change {
             Change::Ordered(why) | Change::Released(_, Some(why)) => Some((*time_ms, why.clone())),
+            Change::Amended(ledger) => Some((*time_ms, Revocation::for_amendment(*ledger))),
             _ => None,
         });
-        revocations.max_by_key(|(time_ms, _)| *time_ms)
+        let mut all = Vec::from_iter(revocations);
+        all.sort_by_key(|(time_ms, _)| *time_ms);
+        all
     }
 
     /// Whether the booking that was made at this time with these legs has released some and gone on.
@@ -173,7 +172,7 @@ impl History {
         let revoked = |revocation| End { state: BookingState::Revoked, revocation, replaced_by: None };
         for (time_ms, change) in changes {
             match change {
-                Change::Confirmed => fate.is_confirmed = true,
+                Change::Confirmed | Change::Amended(_) => fate.is_confirmed = true,
                 Change::Extended(until_ms) => fate.extended_to_ms = fate.extended_to_ms.max(*until_ms),
                 Change::Released(legs, why) => fate.release(*legs, why.as_ref()),
                 Change::FoundCancelled(legs) => fate.release(*legs, None),
@@ -313,14 +312,14 @@ impl Facts {
                 let change = Change::Ordered(Revocation { ledger, reason: order.reason.clone() });
                 return self.of((order.account.clone(), order.booking.to_string())).changes.push((time_ms, change));
             }
-            (Author::Operator(ledger), Some(Body::Amend(amend)))
-                if verdict.reason.is_none() && ledger == self.ledger =>
-            {
+            (Author::Operator(ledger), Some(Body::Amend(amend))) if verdict.reason.is_none() => {
                 let Some(key) = &amend.bundle.replaces else { return };
                 let (named, leg, waives) = ((amend.account.clone(), key.to_string()), amend.leg(), amend.waives);
                 let (mark, reason, moment) = (amend.mark.clone(), amend.reason.clone(), (Var(time_ms), height, index));
                 let change = Amended { ledger, leg, moment, holds, waives, mark, reason };
-                return self.of(named).moves.push(Move::proven(change, true));
+                let (is_own, history) = (ledger == self.ledger, self.of(named));
+                history.changes.push((time_ms, Change::Amended(ledger)));
+                return history.moves.extend(is_own.then_some(Move { change, is_lost: true }));
             }
             (Author::Operator(ledger), None) if notes.is_some_and(|notes| notes.op == OpKind::Amend) => {
                 let has_units = ledger == self.ledger && !holds.is_empty();
@@ -402,9 +401,11 @@ impl Facts {
                 self.of(named).changes.push((time_ms, Change::Extended(head.hold_until.0)))
             }
             Role::Amended(_) => {
-                if let Some(change) = Amended::read(&record).filter(|change| change.ledger == self.ledger) {
+                let Some(change) = Amended::read(&record) else { return Some(()) };
+                self.of(named.clone()).changes.push((change.moment.0.0, Change::Amended(change.ledger)));
+                if change.ledger == self.ledger {
                     let change = change.with_pools(|number| pool(number.0))?;
-                    self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move::proven(change, true)));
+                    self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move { change, is_lost: true }));
                 }
             }
             Role::Link(link) => match context.linked.take() {

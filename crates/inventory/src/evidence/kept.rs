@@ -184,7 +184,7 @@ impl Facts {
         };
         let is_own = change.ledger == side.ledger && !change.holds.is_empty();
         let change = is_own.then(|| change.with_pools(digest)).flatten();
-        self.of(named).moves.extend(change.map(|change| Move::proven(change, is_lost)));
+        self.of(named).moves.extend(change.map(|change| Move { change, is_lost }));
     }
 
     /// Adds the amendments from the record `sure` on, of the bookings that lost blocks bear on.

@@ -35,7 +35,7 @@ impl Moves {
             let earlier = || all.iter().filter(|own| own.moment().0 >= made_ms && own.moment() <= attested.moment);
             let last = |leg| earlier().filter(|own| own.change.leg == leg).max_by_key(|own| own.moment());
             let unproven = attested.amendments(&moved(holds, last));
-            all.extend(unproven.into_iter().map(|change| Move { change, is_lost: true, is_inferred: true }));
+            all.extend(unproven.into_iter().map(|change| Move { change, is_lost: true }));
         }
         all.retain(|own| own.moment().0 >= made_ms && holds.iter().any(|held| held.leg == own.change.leg));
         all.sort_by_key(|own| (own.moment(), own.is_lost));

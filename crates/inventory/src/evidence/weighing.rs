@@ -62,8 +62,8 @@ struct Booking {
     keeps: Vec<KeptLeg>,
     /// Those that the kept blocks give it, unless it was lost.
     terms: Terms,
-    /// When its ledger last amended it or revoked a leg. That has revoked any open replacement, for this reason.
-    intervention: Option<(u64, Revocation)>,
+    /// As in [`History`].
+    interventions: Vec<(u64, Revocation)>,
     /// It has given up a unit, or may have, and nothing shows how.
     is_overtaken: bool,
     /// It has released only some of its legs, which no open replacement can.
@@ -178,7 +178,7 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
                 old.fate.end = Some(End { state: BookingState::Replaced, revocation: None, replaced_by })
             }
             _ if new.fate.end.is_some() => {}
-            _ if let Some((since_ms, why)) = old.intervention.as_ref().filter(|(since_ms, _)| *since_ms > time_ms) => {
+            _ if let Some((since_ms, why)) = old.interventions.iter().find(|(since_ms, _)| *since_ms > time_ms) => {
                 let revocation = Some(why.clone()).filter(|_| *since_ms < new.hold_until);
                 let state = if revocation.is_some() { BookingState::Revoked } else { BookingState::Expired };
                 new.fate.end = Some(End { state, revocation, replaced_by: None })
@@ -284,9 +284,7 @@ fn sort_out(
     // Only a permanent booking can be amended.
     let moves = Moves::of(std::mem::take(&mut history.moves), std::mem::take(&mut history.attested), moment.0, &holds);
     history.changes.extend(moves.lost().map(|own| (own.moment().0, Change::Confirmed)));
-    let amended = moves.lost().filter(|own| !own.is_inferred).last();
-    let amended = amended.map(|own| (own.moment().0, Revocation::for_amendment(own.change.ledger)));
-    let intervention = amended.into_iter().chain(history.last_revocation()).max_by_key(|(time_ms, _)| *time_ms);
+    let interventions = history.interventions();
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
@@ -311,7 +309,7 @@ fn sort_out(
         is_told_in_full: history.is_told_in_full,
         keeps: history.keeps,
         terms,
-        intervention,
+        interventions,
         is_overtaken: false,
         was_cut,
         may_be_kept: history.may_be_kept,

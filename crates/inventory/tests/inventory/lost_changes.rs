@@ -111,3 +111,15 @@ fn a_kept_leg_has_its_mark_and_its_waiver_through_any_number_of_replacements() {
         }
     }
 }
+
+#[test]
+fn every_ledger_infers_the_same_from_one_ledgers_amendment() {
+    let mut disaster = Disaster::after(|_| ());
+    let mut history =
+        lose_all(&mut disaster, [held(trip("paid", 1)), trip("old", 1), held(rebook("open", "old", json!({}), 9))]);
+    disaster.lose(amend("confirm", "unseen", "paid"));
+    let moves = [reseat("j", "paid", "room", 4), reseat("k", "old", "room", 5)].map(of_room);
+    history.extend(lose_all(&mut disaster, moves.into_iter().chain([rebook("new", "old", json!({}), 8)])));
+    disaster.recover(&certificates_with_operations(&history));
+    assert_eq!(["paid", "open"].map(|key| disaster.kept.main().state(key)), [Booked, Revoked]);
+}
