@@ -81,10 +81,14 @@ pub struct SidesQuestion {
     /// One of that ledger, which has signed the caller's key.
     pub validator: Identity,
     pub signature: Signature,
+    /// The next base handovers of that ledger, for a validator whose disk is too old to know the one who asks.
+    pub handovers: Vec<Arc<Handover>>,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct SidesAnswer {
+    /// If it doesn't know the validator who asks, the last set that it knows of that one's ledger.
+    pub stuck_at: Option<SetId>,
     /// The next base handovers after those sets.
     pub handovers: Vec<Arc<Handover>>,
     /// The signatures on all members' openings in those partitions, unless the validator who asks is unknown.
@@ -171,7 +175,10 @@ impl RollCall {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<RollCall> {
-        let long = [RollCall::Restore(0, None), RollCall::Sides(SidesAnswer { handovers: Vec::new(), openings: None })];
+        let long = [
+            RollCall::Restore(0, None),
+            RollCall::Sides(SidesAnswer { stuck_at: None, handovers: Vec::new(), openings: None }),
+        ];
         let may_be_long = || long.iter().any(|kind| bytes.first() == kind.encode().first());
         (bytes.len() <= BYTES_MAX || may_be_long()).then(|| borsh::from_slice(bytes).ok())?
     }

@@ -43,6 +43,10 @@ fn warrant(ledger: LedgerId, caller: Identity) -> Hash {
     Hash::of("chimera/4/sides-question", &(ledger, caller))
 }
 
+fn page(sets: &Sets, known: SetId) -> Vec<Arc<Handover>> {
+    sets.following(&[known]).take(HANDOVERS_PER_ANSWER).map(|step| step.handover).collect()
+}
+
 impl Shown {
     /// For one of the ledger's validators.
     pub fn new(config: &Config, ledger: LedgerId) -> Result<Shown> {
@@ -198,21 +202,30 @@ impl Shown {
         let mut outsider = Outsider::new(network, network.base_chain(asked))?;
         let signature = network.scheme().sign(&self.secret, &warrant(self.ledger, outsider.identity));
         let latest = || [self.ledger, asked].map(|ledger| lineages.latest(network, ledger).id);
+        let mut stuck_at = None;
         loop {
             let (known, set) = (latest(), lineages.latest(network, asked));
             let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
             let others = Vec::from_iter(cards.into_iter().filter(|card| card.identity != self.secret.identity()));
-            let question = RollCall::SidesOf(SidesQuestion { known, validator: self.secret.identity(), signature });
+            let handovers = stuck_at.map_or(Vec::new(), |set| page(&lineages.of(network, self.ledger), set));
+            let question =
+                RollCall::SidesOf(SidesQuestion { known, validator: self.secret.identity(), signature, handovers });
             let read = |_, answer| if let RollCall::Sides(answer) = answer { Some(answer) } else { None };
             let mut answers = outsider.ask(&others, (None, question), WAIT_MAX, read)?;
             let handovers = answers.values().flat_map(|answer| &answer.handovers);
             for handover in handovers.filter(|handover| [self.ledger, asked].contains(&handover.set.id.ledger)) {
                 _ = lineages.adopt(network, handover);
             }
-            if latest() == known {
+            // Each round shows later handovers, so no false answer can prolong this.
+            let is_ahead = |set: &SetId| set.ledger == self.ledger && Some(*set) > stuck_at && *set < known[0];
+            if let Some(set) = answers.values().filter_map(|answer| answer.stuck_at).filter(is_ahead).min() {
+                stuck_at = Some(set);
+            } else if latest() == known {
                 // This validator's disk is read instead.
-                answers
-                    .insert(self.secret.identity(), SidesAnswer { handovers: Vec::new(), openings: Some(Vec::new()) });
+                answers.insert(
+                    self.secret.identity(),
+                    SidesAnswer { stuck_at: None, handovers: Vec::new(), openings: Some(Vec::new()) },
+                );
                 return Ok(answers);
             }
         }
@@ -222,15 +235,15 @@ impl Shown {
 impl<R> Handle<R> {
     /// A validator's answer on one of its base chains. There is none until it has opened the logs of all that chain's sides.
     pub fn sides_of(&self, base: &Replica, caller: Identity, question: &SidesQuestion) -> Option<SidesAnswer> {
-        let SidesQuestion { known: [theirs, own], validator, signature } = *question;
+        let SidesQuestion { known: [theirs, own], validator, signature, .. } = *question;
         let (network, ledger, sides) = (self.network(), theirs.ledger, base.app().sides());
-        let page = |sets: &Sets, known| {
-            Vec::from_iter(sets.following(&[known]).take(HANDOVERS_PER_ANSWER).map(|step| step.handover))
-        };
         let mut handovers = page(base.sets(), own);
         if network.find_ledger(ledger).is_none() {
-            return Some(SidesAnswer { handovers, openings: Some(Vec::new()) });
+            return Some(SidesAnswer { stuck_at: None, handovers, openings: Some(Vec::new()) });
         }
+        let mut shown = question.handovers.iter().take(HANDOVERS_PER_ANSWER).filter(|to| to.set.id.ledger == ledger);
+        let is_known = |id| self.lineages().latest(&network, ledger).id >= id;
+        shown.all(|to| is_known(to.set.id) || self.lineages().adopt(&network, to).is_ok());
         let (lineage, mut openings) = (self.lineages().of(&network, ledger), Vec::new());
         let mut is_member = lineage.latest(ledger).weight_of(&validator) > 0;
         {
@@ -250,6 +263,7 @@ impl<R> Handle<R> {
         if may_know {
             handovers.extend(page(&lineage, theirs));
         }
-        Some(SidesAnswer { handovers, openings: (may_know || openings.is_empty()).then_some(openings) })
+        let openings = (may_know || openings.is_empty()).then_some(openings);
+        Some(SidesAnswer { stuck_at: openings.is_none().then(|| lineage.latest(ledger).id), handovers, openings })
     }
 }

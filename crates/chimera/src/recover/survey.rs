@@ -32,6 +32,9 @@ struct Finding {
     /// The members whose opening nobody has shown.
     unbegun: Vec<LedgerId>,
     census: Census,
+    /// It passes a handover, and a partner has shown it later blocks. A running replica takes no retired set's word on
+    /// those, but a replay believes its log. So this validator may keep more once it starts again, as it does to sign.
+    trails_partner: bool,
 }
 
 type Findings = BTreeMap<PartitionId, Finding>;
@@ -144,6 +147,8 @@ fn examine(
             ));
         }
     }
+    let reach = |of| replica.anchor_despite_missing(of).map_or(replica.decided(of).0, |theirs| theirs.height);
+    let trails_partner = anchor.passed > 0 && partners.iter().any(|set| reach(set.id.ledger) > anchor.height);
     let validators = partners.iter().copied().chain([&set]).flat_map(|set| &set.validators);
     let (known, sets) = (validators.map(|member| member.card.name.clone()).collect(), replica.sets().clone());
     let unbegun = sets.ledgers().iter().copied().filter(|&member| !sets.has_begun(member)).collect();
@@ -153,7 +158,7 @@ fn examine(
     let next_set = anchor.next_set.clone().unwrap_or_else(|| renewed(&set));
     let first = sets.first(ledger).id;
     let part = Part { first, set, next_set, anchor, witnesses, voters, loss, operators, repair: Repair::default() };
-    Ok(Some(Finding { part, unheard, known, unbegun, census }))
+    Ok(Some(Finding { part, unheard, known, unbegun, census, trails_partner }))
 }
 
 /// The partitions in which a change of validators must be finished by a plan of its own, before any can be repaired.
@@ -310,11 +315,16 @@ pub fn plan(
     sources.iter().try_for_each(|source| source.give_blocks_to(config, &shown))?;
     let own = shown.lineages.of(&network, ledger).tail(usize::MAX).into_iter().map(|step| step.handover);
     let handovers = Vec::from_iter(own.chain(sources.iter().flat_map(Source::handovers)));
-    let runner = Runner::start(config)?;
+    let (mut runner, mut has_replayed) = (Runner::start(config)?, false);
     let (base, mut refutations, mut trusts_witnesses) = (network.base_chain(ledger), Refutations::new(), true);
-    // Each further round keeps fewer blocks or trusts fewer witnesses.
+    // But for one, each further round keeps fewer blocks or trusts fewer witnesses.
     let ((mut findings, unseen, base_sets), (evidence, facts, worth)) = loop {
         let found = survey(&runner, &shown, without, may_give_up, &handovers, (&refutations, trusts_witnesses))?;
+        if !has_replayed && found.0.values().any(|finding| finding.trails_partner) {
+            runner.stop()?;
+            (runner, has_replayed) = (Runner::start(config)?, true);
+            continue;
+        }
         let parts = || found.0.iter().map(|(partition, finding)| (partition, &finding.part));
         let gathered = Edges::of(ledger, parts()).gather(&runner, &sources)?;
         let shown = parts().map(|(&partition, part)| (partition, part, gathered.1[&partition].refutation));

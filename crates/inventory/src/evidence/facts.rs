@@ -145,6 +145,22 @@ impl History {
         self.changes.extend(short.map(|own| (own.moment.0, Change::Released(legs & !own.legs, None))));
     }
 
+    /// If a cancel took the last of `all` its legs after a revocation had taken others, it ended as cancelled. A
+    /// [`Fate`] has no order of releases.
+    pub fn end_by_last_cancel(&self, fate: &mut Fate, all: u8) {
+        let cancels = self.changes.iter().filter_map(|(time_ms, change)| match change {
+            Change::Released(legs, None) => Some((*time_ms, *legs)),
+            _ => None,
+        });
+        if (fate.end.is_none() && !fate.revoked.is_empty() && all & !fate.released == 0)
+            && let Some((time_ms, legs)) = cancels.max()
+            && self.interventions().iter().all(|(earlier_ms, _)| *earlier_ms < time_ms)
+        {
+            fate.forget_releases(fate.revoked.iter().fold(legs, |rest, (revoked, _)| rest & !revoked));
+            fate.end = Some(End { state: BookingState::Cancelled, revocation: None, replaced_by: None });
+        }
+    }
+
     /// When any ledger amended it or revoked a leg, in order. That has revoked any open replacement, for this reason.
     pub fn interventions(&self) -> Vec<(u64, Revocation)> {
         let revocations = self.changes.iter().filter_map(|(time_ms, change)| match change {

@@ -288,12 +288,16 @@ fn sort_out(
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
-        (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to);
+        (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to.take());
     fate.is_confirmed &= hold_until > 0;
     if hold_until == 0 || fate.extended_to_ms <= hold_until {
         fate.extended_to_ms = 0;
     }
     fate.forget_releases(released);
+    // An operator's gateway doesn't show the other ledgers' legs.
+    if let Some(all) = legs.filter(|_| history.is_told_in_full || !title.is_lost) {
+        history.end_by_last_cancel(&mut fate, all & !released);
+    }
     Ok(Booking {
         partition,
         title,

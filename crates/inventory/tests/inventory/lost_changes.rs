@@ -123,3 +123,16 @@ fn every_ledger_infers_the_same_from_one_ledgers_amendment() {
     disaster.recover(&certificates_with_operations(&history));
     assert_eq!(["paid", "open"].map(|key| disaster.kept.main().state(key)), [Booked, Revoked]);
 }
+
+#[test]
+fn a_booking_ends_as_its_last_leg_did() {
+    let revoke = json!({"op": "revoke", "key": "k", "ledger": "rail", "partition": "hotel+rail", "account": ACCOUNT,
+        "booking": "a", "reason": "strike"});
+    let cancel = with(amend("cancel", "undo", "a"), "legs", vec![0]);
+    for (ops, end) in [([revoke.clone(), cancel.clone()], Cancelled), ([cancel, revoke], Revoked)] {
+        let mut disaster = Disaster::after(|_| ());
+        let history = lose_all(&mut disaster, [by_leg("a")].into_iter().chain(ops));
+        disaster.recover(&certificates_with_operations(&history));
+        assert_eq!([&mut disaster.lost, &mut disaster.kept].map(|world| world.main().state("a")), [end; 2]);
+    }
+}

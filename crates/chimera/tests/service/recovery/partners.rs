@@ -66,3 +66,23 @@ fn both_plans_pass_a_joint_handover_in_either_order() {
     };
     std::thread::scope(|scope| [[hotel, rail], [rail, hotel]].map(|plans| _ = scope.spawn(move || recover(plans))));
 }
+
+#[test]
+fn a_planner_that_passes_a_handover_can_sign_its_own_plan_though_the_partners_backup_is_later() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.back_up("a");
+    site.book("between");
+    site.back_up("r");
+    site.book("late");
+    reweigh(&site, 1);
+    [GATEWAY, "a"].iter().for_each(|name| site.stop(name));
+    site.lose(&["r"]);
+    eventually("its API", || site.get("r", "/healthz"));
+    // It hears of the handover before it hears of the partner's blocks.
+    std::fs::remove_dir_all(site.path("data/a")).unwrap();
+    std::fs::rename(site.path("a.backup"), site.path("data/a")).unwrap();
+    site.local(&format!("{} --out hotel.plan --evidence data/{GATEWAY}", super::PLAN)).ok();
+    site.start("a");
+    eventually("its API", || site.get("a", "/healthz"));
+    site.carry_through("hotel", &["a"]);
+}

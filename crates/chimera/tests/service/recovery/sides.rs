@@ -176,3 +176,25 @@ fn a_validator_signs_for_sides_that_a_lost_handover_has_kept_it_from_starting() 
     site.load_lists("hotel");
     site.check_sells_the_rest(&[kept]);
 }
+
+#[test]
+fn a_partner_on_an_old_backup_tells_a_planner_that_has_joined_since() {
+    let mut site = open_site(&["a"]);
+    site.book_in("old", "hotel+rail");
+    site.back_up("r");
+    site.add_validator("new", "hotel", true);
+    site.run("hotel", "validators set --ledger hotel new=1 --card new.card.json --force").ok();
+    site.await_ready("new");
+    [GATEWAY, "a", "new", "r"].iter().for_each(|name| site.stop(name));
+    site.replace_disk("r", Some("r.backup"));
+
+    let config = chimera_gateway::ValidatorConfig::read(&site.path("new.validator.toml")).unwrap().node;
+    let [hotel, rail] = [2, 3];
+    let mut shown = chimera_node::Shown::new(&config, hotel).unwrap();
+    shown.read_lineages(&config.data_dir).unwrap();
+    eventually("its answer", || (!shown.ask_around().unwrap().contains(&rail)).then_some(()));
+    assert_eq!(
+        Vec::from_iter(shown.sides().map(|(side, _)| shown.network.partition_name(side).to_string())),
+        ["hotel+rail"]
+    );
+}
