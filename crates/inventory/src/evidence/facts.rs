@@ -161,6 +161,12 @@ impl History {
         }
     }
 
+    /// The first time at which it is shown to be confirmed, or 0.
+    pub fn confirmed_ms(&self) -> u64 {
+        let all = self.changes.iter().filter(|(_, change)| matches!(change, Change::Confirmed));
+        all.map(|(time_ms, _)| *time_ms).min().unwrap_or(0)
+    }
+
     /// When any ledger amended it or revoked a leg, in order. That has revoked any open replacement, for this reason.
     pub fn interventions(&self) -> Vec<(u64, Revocation)> {
         let revocations = self.changes.iter().filter_map(|(time_ms, change)| match change {

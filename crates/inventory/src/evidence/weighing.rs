@@ -55,6 +55,9 @@ struct Booking {
     /// If it was lost. Its holds are the first above.
     made: Option<Made<PoolDigest>>,
     fate: Fate,
+    confirmed_ms: u64,
+    /// When attestations found it standing.
+    attested: Vec<Moment>,
     ended_ms: Option<u64>,
     replaces: Option<String>,
     /// As in [`History`].
@@ -134,6 +137,14 @@ impl Booking {
     /// The leg that has this unit, as a bit, or else 0.
     fn leg_with(&self, (pool, unit): (PoolDigest, u16)) -> u8 {
         legs_of(self.standing().filter(|held| held.pool == pool && held.units.iter().any(|own| own == unit)))
+    }
+
+    /// Whether this is the replacement of a booking that an attestation shows to have had one of its units at that time.
+    fn has_stood_beside(&self, original: &Booking, moment: Moment) -> bool {
+        let must_be = !self.is_told_in_full && self.confirmed_ms > moment.0;
+        ((self.partition, &self.title.account) == (original.partition, &original.title.account) && self.hold_until > 0)
+            && original.attested.contains(&moment)
+            && self.replaces.as_ref().map_or(must_be, |key| *key == original.title.key)
     }
 
     /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
@@ -222,6 +233,9 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                         holder.is_overtaken |= booking.replaces.is_none() && booking.fate.end.is_none();
                         booking.replaces = Some(holder.title.key.clone())
                     }
+                    false if was_lost && holder.has_stood_beside(booking, moment) => {
+                        holder.replaces = Some(booking.title.key.clone())
+                    }
                     false => holder.overtake_legs(holder.leg_with(unit), ledger, moment.0),
                 }
                 holder.leg_with(unit) != 0
@@ -281,6 +295,7 @@ fn sort_out(
     if was_cut && history.refers_to.is_some() {
         history.changes.push((moment.0, Change::Confirmed));
     }
+    let attested = history.attested.iter().map(|own| own.moment).collect();
     // Only a permanent booking can be amended.
     let moves = Moves::of(std::mem::take(&mut history.moves), std::mem::take(&mut history.attested), moment.0, &holds);
     history.changes.extend(moves.lost().map(|own| (own.moment().0, Change::Confirmed)));
@@ -308,6 +323,8 @@ fn sort_out(
         moves,
         made,
         fate,
+        confirmed_ms: history.confirmed_ms(),
+        attested,
         ended_ms,
         replaces,
         is_told_in_full: history.is_told_in_full,

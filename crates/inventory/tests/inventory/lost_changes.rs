@@ -16,6 +16,13 @@ fn lose_all(disaster: &mut Disaster, ops: impl IntoIterator<Item = Value>) -> Ve
     ops.into_iter().map(|op| (op.clone(), disaster.lose(op))).collect()
 }
 
+fn papers(shown: &[(Value, Outcome)], has_operations: bool) -> Papers {
+    match has_operations {
+        true => certificates_with_operations(shown),
+        false => certificates(shown.iter().map(|(_, outcome)| outcome)),
+    }
+}
+
 fn assert_as_before(Disaster { lost, kept }: &mut Disaster, keys: &[&str]) {
     for key in keys {
         assert_eq!(kept.main().app.read_booking(ACCOUNT, key), lost.main().app.read_booking(ACCOUNT, key), "{key}");
@@ -56,10 +63,7 @@ fn an_attestation_restores_the_booking_as_it_found_it() {
         ];
         lose_all(&mut disaster, unseen);
         let shown = lose_all(&mut disaster, keys.map(|key| amend("attest", &format!("of-{key}"), key)));
-        let plan = disaster.recover(&match has_operations {
-            true => certificates_with_operations(&shown),
-            false => certificates(shown.iter().map(|(_, outcome)| outcome)),
-        });
+        let plan = disaster.recover(&papers(&shown, has_operations));
         disaster.load_lists(&plan);
         // Only the operation has the key of a booking that nothing else proves.
         assert_as_before(&mut disaster, &keys[..4 + usize::from(has_operations)]);
@@ -134,5 +138,22 @@ fn a_booking_ends_as_its_last_leg_did() {
         let history = lose_all(&mut disaster, [by_leg("a")].into_iter().chain(ops));
         disaster.recover(&certificates_with_operations(&history));
         assert_eq!([&mut disaster.lost, &mut disaster.kept].map(|world| world.main().state("a")), [end; 2]);
+    }
+}
+
+#[test]
+fn an_attestation_of_its_original_takes_no_unit_from_a_replacement() {
+    for (is_kept, has_operations) in [(true, true), (true, false), (false, true)] {
+        let mut disaster = Disaster::after(|world| _ = is_kept.then(|| world.send(trip("old", 1))));
+        lose_all(&mut disaster, [trip("old", 1), of_room(reseat("unseen", "old", "room", 5))]);
+        let ops = [
+            held(rebook("new", "old", json!({}), 9)),
+            amend("attest", "voucher", "old"),
+            amend("confirm", "pay", "new"),
+        ];
+        let shown = lose_all(&mut disaster, ops);
+        disaster.recover(&papers(&shown, has_operations));
+        assert_eq!(disaster.kept.main().state("new"), Booked);
+        assert_as_before(&mut disaster, &["old", "new"]);
     }
 }

@@ -70,11 +70,14 @@ fn both_plans_pass_a_joint_handover_in_either_order() {
 #[test]
 fn a_planner_that_passes_a_handover_can_sign_its_own_plan_though_the_partners_backup_is_later() {
     let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.book("early");
     site.back_up("a");
     site.book("between");
     site.back_up("r");
-    site.book("late");
+    site.book("lost");
     reweigh(&site, 1);
+    site.await_log("r", "a new validator set took over");
+    site.book("late");
     [GATEWAY, "a"].iter().for_each(|name| site.stop(name));
     site.lose(&["r"]);
     eventually("its API", || site.get("r", "/healthz"));
