@@ -147,14 +147,15 @@ impl Booking {
             && self.replaces.as_ref().map_or(must_be, |key| *key == original.title.key)
     }
 
-    /// Whether this may be a held replacement of `earlier`. Only such two can have one unit at one time.
-    fn may_stand_beside(&self, earlier: &Booking) -> bool {
+    /// Whether this may be a held replacement of `earlier`, given the key that it `replaces`. Only such two can have one
+    /// unit at one time.
+    fn may_stand_beside(&self, earlier: &Booking, replaces: Option<&String>) -> bool {
         let had_ended = earlier.at_tip.has_ended && !self.at_tip.is_confirmed;
         let had_run_out = (earlier.is_unconfirmed() && !earlier.at_tip.is_confirmed)
             && (earlier.hold_until <= self.moment.0 || earlier.replaces.is_some());
         ((self.partition, &self.title.account) == (earlier.partition, &earlier.title.account))
             && (self.is_unconfirmed() && !self.was_cut && !had_run_out)
-            && self.replaces.as_ref().map_or(!(had_ended || self.is_told_in_full), |key| *key == earlier.title.key)
+            && replaces.map_or(!(had_ended || self.is_told_in_full), |key| *key == earlier.title.key)
     }
 }
 
@@ -217,6 +218,7 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
         Vec::from_iter(bookings.iter().enumerate().flat_map(|(at, own)| own.takings().map(move |one| (one, at))));
     takings.sort_by_key(|(taking, _)| taking.moment);
     for (Taking { moment, holds, is_lost, is_first, lasting }, at) in takings {
+        let is_guessed = bookings[at].replaces.is_none() && !bookings[at].at_tip.is_confirmed;
         for unit in units_of(holds.iter()) {
             let Some(holders) = holders.get_mut(&unit) else { continue };
             holders.retain(|&holder| {
@@ -226,12 +228,18 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                 let is_no_rival =
                     booking.ended_ms.is_some_and(|ended_ms| ended_ms <= since.0) || !(is_lost || was_lost);
                 let is_released = holder.leg_with(unit) & holder.at_tip.released != 0;
+                let may_replace = |key| is_lost && is_first && !is_released && booking.may_stand_beside(holder, key);
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
-                    false if is_lost && is_first && !is_released && booking.may_stand_beside(holder) => {
+                    false if may_replace(booking.replaces.as_ref()) => {
                         // Unless that is proven, the earlier may as well have been cancelled, and doing so again ends both.
                         holder.is_overtaken |= booking.replaces.is_none() && booking.fate.end.is_none();
                         booking.replaces = Some(holder.title.key.clone())
+                    }
+                    // It can replace only one of two, and nothing shows which has ended. So the hold gives way to both.
+                    false if is_guessed && may_replace(None) => {
+                        holder.is_overtaken |= booking.fate.end.is_none();
+                        booking.close_replacement(ledger, moment.0)
                     }
                     false if was_lost && holder.has_stood_beside(booking, moment) => {
                         holder.replaces = Some(booking.title.key.clone())

@@ -210,6 +210,7 @@ impl Market<'_> {
         let mut answer = Answer { index, time_ms: Var(title.time_ms), ..self.join(&all)? };
         let other = all.iter().find_map(|made| Key::new(made.refers_to.as_ref()?)).map(|key| Name { account, key });
         let (mut role, mut original, mut amended) = (Role::Booking, None, Vec::new());
+        let mut ended = None;
         if title.kind == Kind::Amendment {
             let found = other.as_ref().map(|other| self.book.records.find(other, Ordinal::MAX));
             let booking = found.and_then(|found| found.first).map(|(ordinal, _)| Var(ordinal));
@@ -228,7 +229,12 @@ impl Market<'_> {
                 (fate.keeps(change.leg) && (title.kind == Kind::Booking || fate.is_confirmed))
                     && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
             });
-            self.take_back((account, &answer), (fate, &amended), original.as_ref()).then_some(())?;
+            if !self.take_back((account, &answer), (fate, &amended), original.as_ref()) {
+                // The ledgers may have guessed differently what a hold replaces.
+                let guesser = all.iter().rposition(|made| made.refers_to.is_some());
+                let slot = guesser.filter(|_| is_open && self.book.summary.rules.restores_replacements_exactly())?;
+                (original, ended) = (None, Some(Fate { end: Some(End::unseen(self.ledgers[slot])), ..fate.clone() }));
+            }
             self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         }
         let probe = self.book.records.probe(account, &name.key);
@@ -238,7 +244,7 @@ impl Market<'_> {
         usage.add(size, false);
         usage.note_units(held);
         original.into_iter().for_each(|original| self.link(original, name.clone()));
-        self.record_fate(name.clone(), fate);
+        self.record_fate(name.clone(), ended.as_ref().unwrap_or(fate));
         if let Some(Ok(booking)) = amended.first().map(|_| Live::find(&self.book.records, name, Ordinal::MAX)) {
             amended.iter().for_each(|change| self.record_amendment(&booking, change));
         }

@@ -157,3 +157,22 @@ fn an_attestation_of_its_original_takes_no_unit_from_a_replacement() {
         assert_as_before(&mut disaster, &["old", "new"]);
     }
 }
+
+#[test]
+fn a_hold_that_may_replace_either_of_two_bookings_ends_neither() {
+    let mut disaster =
+        Disaster::after(|world| ["gone", "old"].into_iter().for_each(|key| _ = world.send(trip(key, 1))));
+    disaster.lose(amend("cancel", "unseen", "gone"));
+    let hold = disaster.lose(with(held(trip("new", 2)), "replaces", "old"));
+    let plan = disaster.recover(&certificates([&hold]));
+    assert_eq!((disaster.kept.main().state("old"), &*plan.lists("room")[2]), (Booked, "0-1"));
+}
+
+#[test]
+fn a_hold_whose_original_the_ledgers_guess_differently_keeps_its_key() {
+    let mut disaster = Disaster::after(|world| _ = world.send(trip("old", 1)));
+    disaster.lose(with(amend("cancel", "unseen", "old"), "legs", vec![1]));
+    let shown = lose_all(&mut disaster, [held(trip("a", 1)), with(held(trip("b", 2)), "replaces", "a")]);
+    disaster.recover(&papers(&shown, false));
+    assert_eq!(["old", "b"].map(|key| disaster.kept.main().state(key)), [Booked, Revoked]);
+}
