@@ -71,7 +71,12 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
                 Err(failure) if failure.is(ErrorCode::Overloaded) => break,
                 parts => parts?,
             };
-            page.unfinished.clear();
+            // One that has only run out of time still has more, and the next page tells whether it is silent.
+            page.unfinished.retain(|&partition| !records.has_answered(partition));
+            if !page.unfinished.is_empty() {
+                page.take(parts, limit, span)?;
+                break;
+            }
         } else if feed.follow && !page.has_news() && (!is_late || probed.is_none()) {
             permit.shrink_to(FOLLOWER_WORK.max(partitions as u64));
             passed_over.clear();
@@ -91,7 +96,7 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
             break;
         }
     }
-    passed_over.extend(records.missed().map(|(partition, _)| partition));
+    passed_over.extend(records.missed().map(|(id, _)| id).filter(|id| !page.unfinished.contains(id)));
     if feed.follow {
         if !page.has_news() && !witnesses.iter().any(|&witness| records.has_answered(witness)) {
             return Err(errors::behind().into());

@@ -78,3 +78,17 @@ fn waiting_lookups_are_charged_for_each_partition() {
     let answers = cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&(pages + &lookups))).into_body();
     assert!(answers.matches("overloaded").count() >= 200, "{answers}");
 }
+
+#[test]
+fn a_dark_ledger_that_uses_up_a_pages_time_ends_no_other_partitions_feed() {
+    let (mut cluster, _) = with_bookings();
+    cluster.commit(ACCOUNT, &json!({"op": "cancel", "key": "undo", "partition": "hotel", "booking": "room"}));
+    cluster.stop("r");
+    let feed = json!({"op": "feed", "assurance": "overlap", "limit": 5, "wait_ms": 1_000});
+    eventually("the hotel answers", || {
+        let page = cluster.send(&feed);
+        let shown = page.changes.iter().flatten().filter(|change| change.booking == "room").count();
+        assert!(shown != 1 || page.more == Some(true), "{page:?}");
+        shown > 0
+    });
+}
