@@ -51,7 +51,8 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     let (age, network) = (source.read_label()?, source.network());
     let served = config.served_ledgers(&network, &source.identity())?;
     let partitions = data_dir::partitions_in(from, &network)?;
-    let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(|&own| source.has_joined(own));
+    let is_own = |own: &_| served.contains(own) && source.has_joined(*own);
+    let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(is_own);
     let births = Sides::open(from, false)?.births;
     on_damage.judge(find_absent(allowed.into_iter().filter(has_run).chain(births.logged()), &partitions, &network))?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();

@@ -85,3 +85,15 @@ fn root_may_not_write_to_another_users_data_directory() {
         assert!(initialize_ledger(&config, "ferry").unwrap_err().to_string().contains("sudo -u '#54321'"));
     }
 }
+
+#[test]
+fn a_founders_disk_needs_no_folder_of_a_ledger_that_its_config_omits() {
+    let mut cluster = Cluster::new(&[0], &[0]);
+    cluster.start_first(0);
+    cluster.stop(0);
+    let config = chimera_node::Config { ledgers: vec!["hotel".into()], ..cluster.config(0) };
+    std::fs::remove_dir_all(config.data_dir.join("rail.store")).unwrap();
+    let backup = cluster.dir.path().join("backup");
+    assert!(back_up(&cluster.config(0), &backup, OnDamage::Fail).is_err());
+    back_up(&config, &backup, OnDamage::Fail).unwrap();
+}
