@@ -26,3 +26,7 @@ up to date in dormant partitions. It wasn't built.
 
 **Cost.** The roll call has two more messages and one more field. A marketplace's gateway no longer agrees once others have opened partitions. Outside a localnet, and away
 from the validator's own API, the command must reach the validator's address or be given `--ledger`.
+
+## A hole in the fix
+
+A model that tested the fix found that a validator named only the base chains that it ran. So an operator's gateway let it go amid a rotation of its key, and when its config omitted a ledger that still had it. It now names every ledger that its disk has joined, and apart from those the ledgers of its config. One list of both barred stops for unknown ledgers that had never taken the validator on. Asking the name's former key failed, since a command may know only the latest set. The tests are `a_validator_stays_for_a_ledger_that_has_yet_to_switch_to_its_new_key` and `a_validator_names_a_ledger_that_has_it_although_its_config_omits_that`.

@@ -1,6 +1,6 @@
 //! How other threads reach a running node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
@@ -39,6 +39,8 @@ pub(crate) struct Shared<R> {
     pub lineages: Lineages,
     /// Of each opened partition whose log is open.
     pub begun: parking_lot::Mutex<BTreeMap<PartitionId, Vec<BegunSide>>>,
+    /// The ledgers that have or had this validator, and that its config omits.
+    pub omitted: parking_lot::Mutex<BTreeSet<LedgerId>>,
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,
@@ -107,6 +109,16 @@ impl<R> Handle<R> {
 
     pub fn network(&self) -> Arc<Network> {
         self.0.network()
+    }
+
+    /// Whether that ledger has or had this validator, although its config omits it.
+    pub fn omits(&self, ledger: LedgerId) -> bool {
+        self.0.omitted.lock().contains(&ledger)
+    }
+
+    /// The ledgers that its config agrees to serve.
+    pub fn configured_ledgers(&self) -> Vec<LedgerId> {
+        self.0.duties().served.clone()
     }
 
     pub fn genesis(&self) -> &Path {

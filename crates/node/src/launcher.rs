@@ -139,7 +139,7 @@ impl<H: Hook> Launcher<H> {
         self.shared.partition_count.store(count, Release);
         self.review_sides();
         lock(&self.started).values().for_each(|mailbox| mailbox.bell.ring());
-        self.warn_of_unserved_ledgers();
+        self.note_omitted_ledgers();
         self.start_wanted()
     }
 
@@ -169,15 +169,16 @@ impl<H: Hook> Launcher<H> {
     /// Runs a ledger's partitions from now on.
     pub fn enter(self: &Arc<Self>, ledger: LedgerId) -> Result<()> {
         self.data.mark_joined(ledger)?;
-        self.warn_of_unserved_ledgers();
+        self.note_omitted_ledgers();
         self.start_wanted()
     }
 
     /// Such a ledger counts this validator as down, though the process is ready.
-    pub fn warn_of_unserved_ledgers(&self) {
+    pub fn note_omitted_ledgers(&self) {
         let network = self.shared.network();
         for (ledger, id) in network.ledgers().iter().zip(network.ledger_ids()) {
             if self.data.has_joined(id) && !self.shared.duties().allowed.contains(&network.base_chain(id)) {
+                self.shared.omitted.lock().insert(id);
                 tracing::warn!(ledger = ledger.name, "the config omits a ledger that has or had this validator");
             }
         }

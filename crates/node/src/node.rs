@@ -165,6 +165,7 @@ impl<R: Send + 'static> Node<R> {
             follow: Default::default(),
             consented: Default::default(),
             begun: Default::default(),
+            omitted: Default::default(),
             lineages: open_lineages(data.path(), &shutdown)?,
             identity,
             metrics,
@@ -216,7 +217,7 @@ impl<R: Send + 'static> Node<R> {
             Box::new(move |id, ledger| weak.upgrade().map_or(Ok(()), |launcher| launcher.reclaim(id, ledger)));
         let mut node =
             Node { handle: Handle(shared), acceptor: None, enter, reclaim, join: Box::new(move || joined.join()) };
-        launcher.warn_of_unserved_ledgers();
+        launcher.note_omitted_ledgers();
         if age != Age::Current {
             launcher.begin_upgrade()?;
         }

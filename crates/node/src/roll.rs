@@ -68,7 +68,8 @@ pub enum RollCall {
     Charter(u64, LedgerId, Hash),
     /// Asks a validator whose base chains it runs. No other node can know them all.
     WhichLedgers,
-    Ledgers(Vec<LedgerTag>),
+    /// Those that have or had its key, and those of its config, which may still have its former key.
+    Ledgers(Vec<LedgerTag>, Vec<LedgerTag>),
     /// Asks a base chain whether it allows all members of a partition, which the caller's account has declared. A `Ruling` answers.
     Consent(u64, PartitionId),
 }

@@ -194,6 +194,45 @@ fn a_validators_own_api_agrees_whatever_other_ledgers_do() {
     });
 }
 
+fn with_a_newcomer_in_two_ledgers() -> Site {
+    let weights = [("a", "0,0,1,0"), ("b", "0,0,3,0"), ("r", "1,1,0,1")];
+    let mut site = Site::generate_for("air,bus,hotel,rail", &weights.map(|(name, row)| (name, row.into())));
+    site.start_all();
+    site.add_gateway_with("hotels", "--operator-key hotel=hotel.operator.key");
+    site.start("hotels");
+    site.add_validator("n", "hotel,rail", true);
+    for ledger in ["hotel", "rail"] {
+        site.run(ledger, &format!("validators set --ledger {ledger} n=1 --card n.card.json")).ok();
+    }
+    site.await_command("status --stop r --ledger rail", 3, "left with weight 1 of 2");
+    site
+}
+
+fn assert_that_rail_may_need_the_newcomer(site: &Site) {
+    let ask = |question: &str| site.run_at(site.api("hotels"), "hotel", question);
+    eventually("the hotel's word", || (ask("status --stop n --ledger hotel").code == 0).then_some(()));
+    eventually("the doubt", || ask("status --stop n").exits(3).out.contains("doesn't follow rail").then_some(()));
+}
+
+#[test]
+fn a_validator_stays_for_a_ledger_that_has_yet_to_switch_to_its_new_key() {
+    let mut site = with_a_newcomer_in_two_ledgers();
+    site.add_successor("n", "next", "hotel,rail");
+    site.run("hotel", "validators rotate --ledger hotel --card next.card.json").ok();
+    assert_that_rail_may_need_the_newcomer(&site);
+}
+
+#[test]
+fn a_validator_names_a_ledger_that_has_it_although_its_config_omits_that() {
+    let mut site = with_a_newcomer_in_two_ledgers();
+    site.kill("n");
+    let config = site.read("n.validator.toml");
+    site.write("n.validator.toml", config.replace(", \"rail\"", ""));
+    site.start("n");
+    site.await_log("n", "the config omits a ledger");
+    assert_that_rail_may_need_the_newcomer(&site);
+}
+
 #[test]
 fn an_operators_gateway_answers_for_a_validator_that_serves_no_other_ledger() {
     let weights = [("a", "0,0,1,0"), ("b", "0,0,3,0"), ("r", "1,1,0,1")];

@@ -99,6 +99,21 @@ impl Site {
         eventually("its API", || self.get(name, "/healthz"));
     }
 
+    /// The same for a new key of the validator `of`, whose process and files have `name`.
+    pub fn add_successor(&mut self, of: &str, name: &str, ledgers: &str) {
+        self.configure_validator(name, ledgers);
+        let address = format!("{}:{}", self.host, self.api(name).port() - 1_000);
+        std::fs::create_dir(self.path(name)).unwrap();
+        run(&self.path(name), format!("keygen validator {of} --region eu --address {address}").split(' ')).ok();
+        for ending in ["key", "key.unused", "card.json"] {
+            std::fs::rename(self.path(&format!("{name}/{of}.{ending}")), self.path(&format!("{name}.{ending}")))
+                .unwrap();
+        }
+        self.local(&format!("validator init --config {name}.validator.toml")).ok();
+        self.start(name);
+        eventually("its API", || self.get(name, "/healthz"));
+    }
+
     pub fn configure_validator(&mut self, name: &str, ledgers: &str) {
         let (files, address) = (self.enrol(name), format!("{}:{}", self.host, self.api(name).port() - 1_000));
         self.local(&format!("keygen validator {name} --region eu --address {address}")).ok();

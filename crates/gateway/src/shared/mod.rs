@@ -142,9 +142,12 @@ impl Shared {
         Some(self.own_ledgers.all()).filter(|all| all.contains(&ledger) && base.may_hide(account, all))
     }
 
-    /// The ledgers whose base chains a validator runs, including those that it has left.
+    /// The ledgers that have or had a validator, by its disk.
     pub fn served_ledgers(&self, network: &Network) -> impl Iterator<Item = LedgerId> {
-        network.ledger_ids().filter(|&ledger| self.role() == Role::Validator && self.runs(network.base_chain(ledger)))
+        network.ledger_ids().filter(|&ledger| {
+            self.role() == Role::Validator
+                && (self.runs(network.base_chain(ledger)) || self.node().is_some_and(|node| node.omits(ledger)))
+        })
     }
 
     pub fn identity(&self) -> Option<Identity> {

@@ -11,7 +11,7 @@ use chimera_types::{Card, LedgerId, Network};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// The ledgers whose base chains a process runs, including those that it has left.
+/// The ledgers that have or had a process's key, by its disk.
 pub struct Served {
     pub known: BTreeSet<LedgerId>,
     /// How many more there are, whose charters the command lacks.
@@ -32,8 +32,12 @@ impl Served {
     pub fn by_call(network: &Network, seats: &[(LedgerId, &Card)]) -> Result<Option<Served>> {
         let call = |&(ledger, card): &(LedgerId, &Card)| {
             let read = |from, answer| {
-                let RollCall::Ledgers(tags) = answer else { return None };
-                Some(Served::new(network, tags.len(), |&id| tags.contains(&LedgerTag::new(network.ledger(id), &from))))
+                let RollCall::Ledgers(tags, configured) = answer else { return None };
+                let tag = |id| LedgerTag::new(network.ledger(id), &from);
+                let mut served = Served::new(network, tags.len(), |&id| tags.contains(&tag(id)));
+                // Amid a rotation, those that have yet to switch still count on its former key.
+                served.known.extend(network.ledger_ids().filter(|&id| configured.contains(&tag(id))));
+                Some(served)
             };
             let (base, question) = (network.base_chain(ledger), (None, RollCall::WhichLedgers));
             ask_from_outside((network, base), &[card], question, ANSWER_WAIT_MAX, read)

@@ -127,9 +127,10 @@ impl Attendant {
     pub(super) fn tell_ledgers(&mut self, caller: Identity, context: &mut Context) {
         let (shared, network) = (context.shared, context.network);
         let Some(me) = shared.identity().filter(|_| context.ledgers().len() == 1) else { return };
-        let tag = |ledger| *self.tags.entry(ledger).or_insert_with(|| LedgerTag::new(network.ledger(ledger), &me));
-        let tags = shared.served_ledgers(network).map(tag).collect();
-        context.replica.send_roll_call([caller], RollCall::Ledgers(tags).encode());
+        let mut tag = |ledger| *self.tags.entry(ledger).or_insert_with(|| LedgerTag::new(network.ledger(ledger), &me));
+        let tags = shared.served_ledgers(network).map(&mut tag).collect();
+        let configured = shared.node().into_iter().flat_map(|node| node.configured_ledgers()).map(tag).collect();
+        context.replica.send_roll_call([caller], RollCall::Ledgers(tags, configured).encode());
     }
 
     /// Returns whether the caller has a twin. A restart brings a new process too, but then the old one never returns.
