@@ -9,6 +9,8 @@ A separate read of the base chain for this list was considered. The base chains 
 
 Two cases remain in which a gateway has no way to know. It can't name the base chain of a ledger that it has never heard of. On an empty disk it can't tell a ledger that admitted the account after the genesis, and removed it, from one that never did; a lookup then names that ledger in `passed_over` and doesn't fail.
 
+A model that tested this fix got a final `unauthorized` from a `local` lookup at a gateway that had missed a readmission. Such a refusal is now confirmed by the validators, as it is when the partition is named. Only its script shows that.
+
 **Test.** The first two of `gateway/tests/api/spanning.rs`, and `a_gateway_that_lacks_a_charter_denies_no_booking_with_that_ledger`.
 
 **Cost.** At such a gateway, a lookup of a key under which nothing stands now fails, and must name the partition.

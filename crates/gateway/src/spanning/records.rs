@@ -166,8 +166,9 @@ impl<'a> Records<'a> {
     }
 
     async fn read_one(&self, partition: PartitionId, op: Operation, how: How) -> Answered {
-        // Only a quorum could confirm that, and a local read asks none.
-        let may_assume = how.0 == Consistency::Local && self.operator.is_none() && !self.span.cites(partition);
+        // Only a quorum could confirm that. A local read asks one only where the refusal may become its own.
+        let is_optional = !self.span.cites(partition) && (how.1.is_zero() || !self.may_have_records(partition));
+        let may_assume = how.0 == Consistency::Local && self.operator.is_none() && is_optional;
         if may_assume && !partition.is_opened() && self.span.shared().health.is_turned_away_from(partition) {
             return Err(self.span.failure_in(partition, errors::records_not_shown().into()));
         }
@@ -180,12 +181,15 @@ impl<'a> Records<'a> {
         if failure.is(ErrorCode::CursorPruned) || failure.0.error == Some(errors::unread_answers()) {
             return Err(failure);
         }
-        let knows_account = |&ledger: &LedgerId| self.span.shared().sides.knows_account(ledger);
-        let may_have_records = self.operator.is_some()
-            || partition.is_opened()
-            || self.span.network.ledgers_of(partition).iter().all(knows_account);
-        let is_closed = failure.is(ErrorCode::Unauthorized) && !may_have_records;
+        let is_closed = failure.is(ErrorCode::Unauthorized) && !self.may_have_records(partition);
         Ok(if is_closed { Fate::Closed(failure) } else { Fate::Missed(failure) })
+    }
+
+    fn may_have_records(&self, partition: PartitionId) -> bool {
+        let knows_account = |&ledger: &LedgerId| self.span.shared().sides.knows_account(ledger);
+        self.operator.is_some()
+            || partition.is_opened()
+            || self.span.network.ledgers_of(partition).iter().all(knows_account)
     }
 
     /// The base chains that have yet to open a partition for the party, as far as this node has heard.
