@@ -111,6 +111,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let unless = |missing, undecided, fit| Fit::Unless { missing, undecided, has_signed: fit == Fit::Signed };
         match [rest.tip(), self.decided(set.ledger)].map(|kept| up_to(Some(kept))) {
             [Fit::Overtaken, Fit::Overtaken] => Fit::Overtaken,
+            // No plan refutes the block that it builds on.
+            [Fit::Overtaken, _] if header.draft.links.iter().any(|link| link.parent == rest.block) => Fit::Overtaken,
             [Fit::Overtaken, fit] => unless(self.anchor(set.ledger).is_err(), Some(rest.block), fit),
             [fit, _] => unless(true, None, fit),
         }
@@ -147,7 +149,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// was proposed before the loss may have been decided then, so a log that was lost stays so.
     pub fn sign_recovery(&mut self, anchor: &Anchor, header: &Header, abandon: bool) -> Result<Vote, String> {
         let ledger = anchor.ballot.sets[0].ledger;
-        let (own, is_lost) = (self.anchor_under(ledger, anchor)?, self.is_lost(ledger) || anchor.given_up.is_some());
+        let (own, is_lost) = (self.anchor_under(ledger, anchor)?, self.is_lost(ledger) || anchor.overrides_locks());
         let (statement, ending) = salvage::decision(facts!(self), (&own, anchor), header, is_lost, abandon)?;
         rejoining!(self).sign_recovery(anchor, statement, &ending)
     }

@@ -64,7 +64,8 @@ impl Market<'_> {
             self.end_because(&open, BookingState::Revoked, Some(&Revocation::for_amendment(change.ledger)));
         }
         let pools = change.holds.iter().map(|held| held.pool.0 as u32);
-        let must_wait = (may_wait && self.book.summary.rules.revokes_after_lost_changes())
+        let is_only_noted = old == change.holds && (change.waives || change.mark.is_some());
+        let must_wait = (may_wait && !is_only_noted && self.book.summary.rules.revokes_after_lost_changes())
             && self.await_orders_on(change.ledger, pools).is_err();
         let holds = match !must_wait && self.take_again((booking.name.account, booking.ordinal), &change.holds, &old) {
             true => change.holds.clone(),

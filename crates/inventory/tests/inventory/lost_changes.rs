@@ -35,7 +35,11 @@ fn a_revocation_that_only_the_base_chain_has_kept_ends_just_the_bookings_that_we
         world.stock("hotel", "suite", "0-3", "hotel+rail");
         ["left", "stayed", "returned"].into_iter().for_each(|key| _ = world.send(trip(key, 1)));
     });
-    let moves = [reseat("out", "left", "suite", 0), reseat("aside", "returned", "suite", 1)];
+    let moves = [
+        reseat("out", "left", "suite", 0),
+        reseat("aside", "returned", "suite", 1),
+        with(amendment("sorry", "stayed"), "waive", true),
+    ];
     let mut history = lose_all(&mut disaster, moves.map(of_room));
     disaster.lose(json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"}));
     history.extend(lose_all(&mut disaster, [of_room(reseat("back", "returned", "room", 2)), trip("later", 1)]));
