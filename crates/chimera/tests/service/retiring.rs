@@ -180,6 +180,7 @@ fn a_validators_own_api_agrees_whatever_other_ledgers_do() {
             (site.run_at(site.api("a"), "account", "status --stop a").code == 0).then_some(())
         });
     }
+    eventually("b to agree", || (site.run_at(site.api("b"), "account", "status --stop a").code == 0).then_some(()));
     site.run_at(site.api("r"), "account", "status --stop a").exits(3);
 
     let (api, peers) = (format!("{}:18499", site.host), format!("{}:17499", site.host));

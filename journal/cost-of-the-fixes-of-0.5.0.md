@@ -1,0 +1,25 @@
+# What the fixes of 0.5.0 cost
+
+Each bug's file in `bugs/` has its own cost. This one has what they cost together.
+
+## Formats and protocol
+
+Rules 5 are the floor, the wire protocol is 4, and a data directory's label has format 4. So the upgrade stops the network once. By consent alone, a side with a dark or unopened partner would never have got the fixes. Before anything was changed, the fixtures and stopped networks of all four releases were opened by 2e19c514, and passed.
+
+Networks that bugs of 0.4.0 had left stuck were made with that program and upgraded, and came right: those with falsely lost disks, diverged validators and a name that was too long. They were not kept as fixtures.
+
+## The main job
+
+2e19c514 and 7188fbc9 ran in turn on 32 AMD EPYC cores that ran nothing else. Both were release builds without link-time optimization, and with 16 code units:
+`benchmarks/measure --network tessera --workload holiday --rate 25000 --seconds 20 --check`. All six histories passed.
+
+| Run, in order | p50 / p99, ms | Turned away | Validators' cores | CPU that the host took back |
+|---|--:|--:|--:|--:|
+| 2e19c514 | 1,640 / none | 32,066 | 21.4 | 0% |
+| 7188fbc9 | 461 / 788 | 0 | 20.3 | 0% |
+| 2e19c514 | 461 / 868 | 0 | 20.3 | 1% |
+| 7188fbc9 | 474 / 863 | 0 | 20.4 | 1% |
+| 2e19c514 | 772 / 2,214 | 0 | 19.2 | 6% |
+| 7188fbc9 | 517 / 1,038 | 0 | 20.1 | 0% |
+
+They show neither a cost nor a gain. The machine is nearly full at that rate, so a run can fall behind with either program. Twelve ledgers have not been timed. A cost is likelier there, since a validator now opens the file of its last votes for each vote.
