@@ -122,6 +122,18 @@ fn with_rival_marketplaces_the_newcomer_gets_its_own_gateway_and_archive() {
     eventually("the archive", || archive.data_dir.join("ferry+hotel.store").exists().then_some(()));
 }
 
+/// The roll call waits for the dead validator, and the gateway takes the charter on meanwhile.
+#[test]
+fn a_gateway_survives_a_ledger_that_joins_while_it_gathers_its_status() {
+    let table = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
+    std::fs::write(&table, "name,region,hotel\na,eu,1\nb,eu,1\nc,eu,1\nd,eu,1\n").unwrap();
+    let net = Net::up_empty(&["--network", table.path().to_str().unwrap()]);
+    net.control().ask(Request::Kill("d".into())).unwrap();
+    let added = net.run("ledger add ferry a=1 b=1 c=1 d=1", &[]);
+    assert!(!is_gone(net.manifest().gateways[0].pid), "the gateway has ended");
+    added.ok();
+}
+
 #[test]
 fn a_dead_ledger_holds_up_no_newcomer() {
     let net = Net::up(&[]);

@@ -49,8 +49,10 @@ pub async fn gather(router: &Router) -> Status {
 
 /// It knows who is reachable only from the partitions in which it `calls_roll`.
 pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) -> bool) -> Status {
-    let (running, network) = (router.running(), router.shared().network());
+    let running = router.running();
     let reports = reports(router, &running, &calls_roll).await;
+    // Only now, since a report may name a ledger that has joined meanwhile.
+    let network = router.shared().network();
     let mut troubles = troubles::troubles(router.shared());
     if reports.keys().any(|&id| calls_roll(id)) {
         troubles.retain(|trouble| trouble.kind != TroubleKind::CutOff);
