@@ -29,4 +29,4 @@ from the validator's own API, the command must reach the validator's address or 
 
 ## A hole in the fix
 
-A model that tested the fix found that a validator named only the base chains that it ran. So an operator's gateway let it go amid a rotation of its key, and when its config omitted a ledger that still had it. It now names every ledger that its disk has joined, and apart from those the ledgers of its config. One list of both barred stops for unknown ledgers that had never taken the validator on. Asking the name's former key failed, since a command may know only the latest set. The tests are `a_validator_stays_for_a_ledger_that_has_yet_to_switch_to_its_new_key` and `a_validator_names_a_ledger_that_has_it_although_its_config_omits_that`.
+A model that tested the fix found that a validator named only the base chains that it ran. So an operator's gateway let it go amid a rotation of its key, and when its config omitted a ledger that still had it. It now names every ledger that its disk has joined, and apart from those the ledgers of its config. One list of both barred stops for unknown ledgers that had never taken the validator on. Counting the config for a retirement too kept a key for as long as an unrelated ledger was dark. Asking the name's former key failed, since a command may know only the latest set. The tests are `a_validator_stays_for_a_ledger_that_has_yet_to_switch_to_its_new_key` and `a_validator_names_a_ledger_that_has_it_although_its_config_omits_that`.

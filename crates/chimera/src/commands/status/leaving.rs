@@ -170,7 +170,12 @@ impl Inquiry<'_> {
             });
             words.push(word);
         }
-        let may_serve = |ledger, word: &Option<Served>| word.as_ref().is_none_or(|word| word.known.contains(&ledger));
+        // A stop is of a name, and a retirement of one key.
+        let is_of_name = matches!(self.leaver, Leaver::Stopping(_));
+        let may_serve = |ledger, word: &Option<Served>| {
+            word.as_ref()
+                .is_none_or(|word| word.known.contains(&ledger) || (is_of_name && word.configured.contains(&ledger)))
+        };
         doubts.retain(|&(ledger, _)| words.is_empty() || words.iter().any(|word| may_serve(ledger, word)));
         objections.extend(few(doubts.into_iter().map(|(_, doubt)| doubt), "ledgers"));
         Ok(objections)

@@ -16,12 +16,14 @@ pub struct Served {
     pub known: BTreeSet<LedgerId>,
     /// How many more there are, whose charters the command lacks.
     pub unknown: usize,
+    /// Those of its config. Amid a rotation, they may still count on its former key.
+    pub configured: BTreeSet<LedgerId>,
 }
 
 impl Served {
     fn new(network: &Network, count: usize, has: impl Fn(&LedgerId) -> bool) -> Served {
         let known = BTreeSet::from_iter(network.ledger_ids().filter(has));
-        Served { unknown: count.saturating_sub(known.len()), known }
+        Served { unknown: count.saturating_sub(known.len()), known, configured: BTreeSet::new() }
     }
 
     pub fn by_own_api(network: &Network, own: &OwnSeat) -> Served {
@@ -34,10 +36,8 @@ impl Served {
             let read = |from, answer| {
                 let RollCall::Ledgers(tags, configured) = answer else { return None };
                 let tag = |id| LedgerTag::new(network.ledger(id), &from);
-                let mut served = Served::new(network, tags.len(), |&id| tags.contains(&tag(id)));
-                // Amid a rotation, those that have yet to switch still count on its former key.
-                served.known.extend(network.ledger_ids().filter(|&id| configured.contains(&tag(id))));
-                Some(served)
+                let configured = network.ledger_ids().filter(|&id| configured.contains(&tag(id))).collect();
+                Some(Served { configured, ..Served::new(network, tags.len(), |&id| tags.contains(&tag(id))) })
             };
             let (base, question) = (network.base_chain(ledger), (None, RollCall::WhichLedgers));
             ask_from_outside((network, base), &[card], question, ANSWER_WAIT_MAX, read)
