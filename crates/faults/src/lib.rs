@@ -6,6 +6,7 @@
 
 mod audit;
 mod background;
+mod clock;
 mod cluster;
 mod command;
 mod damage;

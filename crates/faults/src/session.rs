@@ -15,6 +15,7 @@ use fastrand::Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::clock::HistoryClock;
 use crate::target::{Endpoint, Target, ledgers_of};
 
 /// How long a server may keep an attempt before it answers `pending`.
@@ -43,6 +44,7 @@ pub struct Session {
     http: Connections,
     verifier: Verifier,
     started: Instant,
+    history_clock: Arc<HistoryClock>,
     keys: AtomicU64,
     target: Mutex<Arc<Target>>,
     /// The keys that are known to sign, by gateway and by the operator's ledger, or `None` for the account.
@@ -56,7 +58,7 @@ pub struct Session {
     writes: Mutex<BTreeMap<String, (Value, bool)>>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -86,6 +88,7 @@ impl Session {
             http: target.connections()?,
             verifier: Verifier::new(network),
             started: Instant::now(),
+            history_clock: Arc::new(HistoryClock::start()),
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
             signers: Mutex::default(),
@@ -106,6 +109,7 @@ impl Session {
             http: self.http.clone(),
             verifier: Verifier::new(self.network.clone()),
             started: self.started,
+            history_clock: self.history_clock.clone(),
             keys: AtomicU64::new(0),
             target: Mutex::new(Arc::new(target)),
             signers: Mutex::default(),
@@ -215,9 +219,9 @@ impl Session {
         let mut op = op.clone();
         op["wait_ms"] = WAIT_MS.into();
         let signer = self.signer(at, &op);
-        let sent_ms = self.now_ms();
+        let (began_ms, sent_ms) = (self.now_ms(), self.history_clock.now_ms());
         let answer = self.post(at, &op).await;
-        let done_ms = self.now_ms();
+        let (ended_ms, done_ms) = (self.now_ms(), self.history_clock.now_ms());
         let signer = signer.filter(|signer| self.signer(at, &op).as_ref() == Some(signer));
         let mut outcome =
             answer.unwrap_or_else(|error| json!({"status": "pending", "lost": error.root_cause().to_string()}));
@@ -233,7 +237,7 @@ impl Session {
         if let Some(fields) = outcome.as_object_mut() {
             fields.remove("certificate");
         }
-        self.remember(&op, &outcome, sent_ms, done_ms);
+        self.remember(&op, &outcome, began_ms, ended_ms);
         let (region, account, signer) = (&at.name, self.account.as_deref(), signer.as_deref());
         let line = Line { tag, region, due_ms: sent_ms, sent_ms, done_ms, outcome: &outcome, account, signer };
         let op = op.to_string();
