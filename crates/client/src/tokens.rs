@@ -98,7 +98,7 @@ impl ReadTokens {
             let partition = self.network().combination_named(outcome.partition.as_ref()?)?;
             Some(Place::new(partition, outcome.certificate.as_ref()?.scope(), outcome.height?))
         };
-        let places = outcome.token.as_ref().map(|token| token.places(self.network()));
+        let places = outcome.token.as_ref().map(|token| token.answered_places(self.network()));
         let Ok(places) = places.unwrap_or_else(|| Ok(proven().into_iter().collect())) else { return false };
         for (nth, &place) in places.iter().enumerate() {
             // Each chain keeps a copy, and reads carry that.

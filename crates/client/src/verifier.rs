@@ -156,7 +156,7 @@ impl Verifier {
     }
 
     /// The listed partitions whose handovers tell this one's sets, in ascending order. An unknown one has none.
-    pub(crate) fn sources(&self, partition: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
+    pub fn sources(&self, partition: PartitionId) -> impl Iterator<Item = PartitionId> + use<> {
         let network = self.network();
         let sources: SmallVec<[_; 4]> = match partition.members() {
             _ if !network.knows(partition) => SmallVec::new(),
@@ -201,6 +201,8 @@ impl Verifier {
     ) -> Result<(), ProofError> {
         handovers.partitions.iter().filter(|(_, history)| !history.is_empty()).try_for_each(|(name, history)| {
             let id = match self.network().partition_named(name) {
+                // Its sets are its base chains'. The histories that 0.4.0 saved list it all the same.
+                None if history[0].header.draft.partition.is_opened() => return Ok(()),
                 // A gateway may know ledgers whose charters this verifier hasn't been given.
                 None if history[0].header.draft.partition.chartered_ledger().is_some() => return Ok(()),
                 id => id.ok_or(ProofError::Malformed)?,

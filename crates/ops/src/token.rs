@@ -115,6 +115,15 @@ impl Token {
         self.places_that(Place::fits, network)
     }
 
+    /// The places of an answer's token. It may name a partner's partitions, whose charter the caller needn't have.
+    pub fn answered_places(&self, network: &Network) -> Result<Places, &'static str> {
+        let fits = |place: &Place, network: &Network| {
+            let may_need_charter = place.partition.is_opened() || place.partition.chartered_ledger().is_some();
+            if may_need_charter { place.may_fit(network) } else { place.fits(network) }
+        };
+        self.places_that(fits, network)
+    }
+
     pub(crate) fn places_that(
         &self,
         fit: fn(&Place, &Network) -> bool,

@@ -222,7 +222,7 @@ fn leaf_in(
     let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
     let names_place = |token: &Token| {
         token
-            .places(network)
+            .answered_places(network)
             .is_ok_and(|places| place == Place { cuts: place.cuts, ..places[0] } && places[1..].iter().all(is_arrival))
     };
     require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;

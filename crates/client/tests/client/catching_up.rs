@@ -107,3 +107,14 @@ async fn the_refusal_of_a_move_to_a_partition_that_was_added_is_believed() {
         assert_eq!(send(&config, streamed, record.op.clone().into()).await.unwrap().status, Status::Refused);
     }
 }
+
+#[test]
+fn a_history_that_lists_an_opened_partition_still_teaches_the_listed_ones() {
+    let (verifier, mut saved) = (config(&[]).verifier, history(FORGE.handovers()));
+    let mut handover = Handover::clone(&FORGE.handovers()[0]);
+    handover.header.draft.partition = FORGE.network.combination_named("air+hotel+rail").unwrap();
+    assert!(handover.header.draft.partition.is_opened());
+    saved.partitions.insert("air+hotel+rail".into(), vec![handover.into()]);
+    assert_eq!(verifier.adopt(&saved), Ok(()));
+    assert_eq!(verifier.check(&FORGE.certify(&Record::bundle("late").at(500)), None), Ok(()));
+}

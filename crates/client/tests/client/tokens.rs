@@ -174,3 +174,15 @@ async fn a_lost_block_is_not_cited_again_through_another_partitions_token() {
         assert_eq!(send(&config, false, local_lookup()).await.unwrap().status, status);
     }
 }
+
+#[tokio::test]
+async fn an_answer_may_name_the_partition_of_a_partner_whose_charter_the_client_lacks() {
+    let with_ferry = chimera_types::PartitionId::opened(&[HOTEL, 99], 0).unwrap();
+    let place = Place::new(with_ferry, Some(HOTEL), 7);
+    let gateway =
+        Gateway::start(move |request| Some(Outcome { token: Some(token_at(50).and(place)), ..honest(request)? })).await;
+    let config = once(&gateway.url);
+    send(&config, false, local_read()).await.unwrap();
+    let kept = config.read_tokens.latest(with_ferry).unwrap();
+    assert!(kept.claimed_places(&FORGE.network).any(|one| one == place));
+}

@@ -3,6 +3,7 @@
 mod draft;
 mod repeats;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -13,11 +14,11 @@ use chimera_types::{Card, Checkpoint, Secret};
 use serde_json::Value;
 
 use self::draft::{Draft, member};
-use super::output::print_json;
+use super::output::{print_json, printable};
 use super::target::{Operator, Target};
 use crate::margins::parse_percent;
 use crate::setup::keygen::PublicCard;
-use crate::tables::{partition_named, plain_name};
+use crate::tables::plain_name;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -106,9 +107,17 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::History(target) => {
             let (connection, mut history) = (target.connect().await?, SetHistory::default());
+            let mut sources = BTreeSet::new();
             for partition in connection.status_with(|_| true).await?.partitions {
-                let id = partition_named(&connection.network, &partition.name)?;
-                let handovers = history.partitions.entry(partition.name).or_default();
+                match connection.network.combination_named(&partition.name) {
+                    Some(id) => sources.extend(connection.client.verifier().sources(id)),
+                    None => {
+                        eprintln!("warning: {} is left out; install its ledgers' charters", printable(&partition.name))
+                    }
+                }
+            }
+            for id in sources {
+                let handovers = history.partitions.entry(connection.network.partition_name(id).into()).or_default();
                 connection.client.read_history(id, |handover| handovers.push(handover)).await?;
             }
             if !connection.network.additions().is_empty() {
