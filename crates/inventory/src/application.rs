@@ -82,6 +82,7 @@ impl Application for Inventory {
         let hot_chunks = self.config.cold.as_ref().map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks);
         let on_book = self.book.ancestors(*root);
         self.set_forks_aside(&on_book);
+        self.history.note_prunings(&on_book);
         self.book.prune(*root);
         for (side, catalog) in self.sides.iter_mut().zip(&mut self.catalogs) {
             side.prune(*root);

@@ -1,6 +1,6 @@
 //! What a validator keeps of each block, so that it can make its extracts later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,7 +20,6 @@ use crate::policy::openings::SidesNews;
 use crate::policy::rewinds::awaits_retelling;
 use crate::records::format::{Ordinal, Pruned};
 use crate::records::receipts::{Placed, Receipts};
-use crate::records::{Records, RecordsMark};
 use crate::state::mirrored::Listed;
 use crate::state::side::{Side, SideMark};
 use crate::storage::{CHUNK_ITEMS, Chunk};
@@ -58,6 +57,8 @@ pub struct BookSource {
     pub appended: Range<Ordinal>,
     /// With their accounts.
     pub pruned: Vec<(Ordinal, Var)>,
+    /// The chunks that it has pruned, as they were before, until it is committed.
+    pub replaced: Vec<(u64, Chunk)>,
     pub numbers: Arc<BTreeMap<String, u32>>,
     pub full: Vec<String>,
 }
@@ -93,7 +94,7 @@ pub struct Kept {
 pub struct History {
     pub blocks: BTreeMap<Hash, Kept>,
     pub recent: Recent,
-    /// Chunks as they were before they were pruned, while some block here has records in them.
+    /// Chunks as they were before committed blocks pruned them, while some block here has records in them.
     pub unpruned: BTreeMap<u64, Chunk>,
     forgotten: Height,
     /// Buffers that one block leaves to the next.
@@ -139,6 +140,7 @@ impl History {
         let Some(Kept { source, made, set_aside, receipts, .. }) = self.blocks.get_mut(&block) else { return };
         made.take_if(|_| committed || source.book.is_none());
         set_aside.take_if(|_| committed);
+        source.book.iter_mut().for_each(|book| book.replaced.clear());
         let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
         self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
         // A gateway that has to fetch a block asks only after its decision, so there must always be room for some.
@@ -161,14 +163,22 @@ impl History {
         books.map(|book| book.appended.start).min().unwrap_or(Ordinal::MAX)
     }
 
-    /// Returns the records that were pruned since `mark`, with their accounts.
-    pub fn note_pruning(&mut self, records: &Records, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
-        for (number, chunk) in records.chunks_replaced_since(mark) {
-            if (number + 1) * CHUNK_ITEMS > self.first_ordinal() {
-                self.unpruned.entry(number).or_insert_with(|| chunk.clone());
+    /// Keeps what these blocks have pruned. A fork's chunks would have other records under the same ordinals.
+    pub fn note_prunings(&mut self, committed: &BTreeSet<Hash>) {
+        let mut replaced = BTreeMap::new();
+        for block in committed {
+            if let Some(Source { height, book: Some(book), .. }) =
+                self.blocks.get_mut(block).map(|kept| &mut kept.source)
+                && !book.replaced.is_empty()
+            {
+                replaced.insert(*height, std::mem::take(&mut book.replaced));
             }
         }
-        records.pruned_since(mark)
+        for (number, chunk) in replaced.into_values().flatten() {
+            if (number + 1) * CHUNK_ITEMS > self.first_ordinal() {
+                self.unpruned.entry(number).or_insert(chunk);
+            }
+        }
     }
 }
 

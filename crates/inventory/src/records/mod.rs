@@ -352,6 +352,11 @@ impl Records {
         &self.swaps[(mark.swaps - self.swaps_forgotten) as usize..]
     }
 
+    /// The chunks whose pruning can still be undone, by number and as they were before.
+    pub fn chunks_replaced(&self) -> impl DoubleEndedIterator<Item = (u64, &Chunk)> {
+        self.chunks_replaced_since(RecordsMark { end: 0, swaps: self.swaps_forgotten })
+    }
+
     /// The chunks that were pruned since `mark`, by number and as they were before.
     pub fn chunks_replaced_since(&self, mark: RecordsMark) -> impl DoubleEndedIterator<Item = (u64, &Chunk)> {
         self.swaps_since(mark).iter().map(|swap| (swap.number as u64, &swap.other))

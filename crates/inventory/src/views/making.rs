@@ -30,6 +30,12 @@ use crate::storage::{CHUNK_ITEMS, Chunk};
 use crate::views::speaks_for;
 use crate::views::standings::changed_alone;
 
+fn oldest_versions<'a>(newest_first: impl Iterator<Item = (u64, &'a Chunk)>) -> BTreeMap<u64, &'a Chunk> {
+    let mut oldest = BTreeMap::new();
+    oldest.extend(newest_first);
+    oldest
+}
+
 impl BookSource {
     /// `add` adds the records that the block appended.
     #[inline]
@@ -138,13 +144,15 @@ impl Inventory {
                 None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
             },
         };
-        let pruned = self.history.note_pruning(&book.records, before.records);
+        let pruned = book.records.pruned_since(before.records);
+        let replaced =
+            book.records.chunks_replaced_since(before.records).map(|(at, chunk)| (at, chunk.clone())).collect();
         let full = book.summary.accounts.keys().filter(|name| self.is_full_now(name)).cloned().collect();
-        (news, BookSource { appended, pruned, numbers: book.summary.accounts.clone(), full })
+        (news, BookSource { appended, pruned, replaced, numbers: book.summary.accounts.clone(), full })
     }
 
     /// They come from the `unpruned` chunks, or else from the book.
-    fn records_in_book(&self, book: &BookSource, unpruned: &BTreeMap<u64, Chunk>) -> OwnRecords {
+    fn records_in_book(&self, book: &BookSource, unpruned: &BTreeMap<u64, &Chunk>) -> OwnRecords {
         book.divide(|owners| {
             self.book.state.records.for_each_raw(book.appended.clone(), |ordinal, record| {
                 let before =
@@ -162,14 +170,15 @@ impl Inventory {
             (_, Some(stash), _) => book.divide(|owners| {
                 book.appended.clone().zip(&stash.appended).for_each(|(ordinal, record)| owners.add(ordinal, record))
             }),
-            // The history's unpruned chunks may be another branch's.
             (_, _, Some(mark)) => {
                 let newest_first = self.book.state.records.chunks_replaced_since(mark.records).rev();
-                let mut unpruned = BTreeMap::new();
-                unpruned.extend(newest_first.map(|(number, chunk)| (number, chunk.clone())));
-                self.records_in_book(book, &unpruned)
+                self.records_in_book(book, &oldest_versions(newest_first))
             }
-            _ => self.records_in_book(book, &self.history.unpruned),
+            _ => {
+                let numbers = book.appended.start / CHUNK_ITEMS..=book.appended.end / CHUNK_ITEMS;
+                let own = self.history.unpruned.range(numbers).map(|(&number, chunk)| (number, chunk));
+                self.records_in_book(book, &oldest_versions(self.book.state.records.chunks_replaced().rev().chain(own)))
+            }
         }
     }
 

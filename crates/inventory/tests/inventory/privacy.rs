@@ -564,3 +564,33 @@ fn only_the_account_and_the_ledger_itself_are_told_of_an_amendment_and_its_mark(
         }
     }
 }
+
+#[test]
+fn a_pruning_on_a_dropped_fork_spoils_no_extract() {
+    let mut world = World::new(u64::MAX);
+    let room =
+        |pool: &str| json!({"op": "book", "key": pool, "legs": [{"ledger": "hotel", "pools": [pool], "count": 1}]});
+    ["past", "future"].iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9", "hotel"));
+    world.send(room("past"));
+    assert_eq!(world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["past"]})).reason, None);
+
+    let chain = world.chain("hotel");
+    let before = (chain.tips.clone(), chain.time_ms);
+    chain.time_ms += 9 * 86_400_000;
+    let mut fork = Vec::new();
+    while !chain.concerns.prunes {
+        assert!(fork.len() < 20, "nothing is pruned");
+        chain.time_ms += 60_000;
+        fork.push(chain.joint(vec![]));
+    }
+    for block in fork.iter().rev() {
+        chain.app.discard(block);
+        chain.blocks.remove(block);
+    }
+    (chain.tips, chain.time_ms) = before;
+
+    assert_eq!(world.send(room("future")).reason, None);
+    let chain = world.chain("hotel");
+    let last = chain.commit(vec![]);
+    Gateway::of("hotel", &[acme()]).follow(chain, chain.height(&last));
+}
