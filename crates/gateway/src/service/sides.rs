@@ -19,18 +19,21 @@ impl Herald {
     pub fn publish(&mut self, router: &Router, context: &Context) {
         let [ledger] = *context.ledgers() else { return };
         let (app, shared) = (context.replica.app(), context.shared);
-        let version = Some((app.introductions_version(), context.network.ledgers().len()));
+        // The node's network grows after the router's, and it follows no partition of a ledger that it lacks.
+        let Some(network) = shared.node().map(|node| node.network()) else { return };
+        let network = std::cmp::min_by_key(&*network, context.network, |one| one.ledgers().len());
+        let version = Some((app.introductions_version(), network.ledgers().len()));
         let has_heard_of = |account: &String| app.admissions().has_heard_of(ledger, account);
         let knows_account = self.base.knows_account || shared.authority.account.as_ref().is_some_and(has_heard_of);
         let is_left = context.replica.has_left();
         let shown = (self.version, self.base.knows_account, self.base.is_left);
-        if shared.node().is_none() || shown == (version, knows_account, is_left) {
+        if shown == (version, knows_account, is_left) {
             return;
         }
         (self.version, self.base) = (version, Base { knows_account, is_left, ..Base::default() });
         let mut note = |known, partitions: Vec<PartitionId>| {
             for partition in partitions.into_iter().filter(|&partition| !shared.sides.has(ledger, known, partition)) {
-                if !(context.network.knows(partition) && app.agrees_on(partition, context.network)) {
+                if !(network.knows(partition) && app.agrees_on(partition, network)) {
                     self.base.unreadable.insert((known, partition));
                     continue;
                 }
