@@ -3,6 +3,8 @@
 mod common;
 #[path = "openings/reads.rs"]
 mod reads;
+#[path = "openings/refusals.rs"]
+mod refusals;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

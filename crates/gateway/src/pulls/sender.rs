@@ -91,7 +91,7 @@ impl Sender {
     }
 
     /// A pull of units is answered as soon as a block has it, though they leave only once that is decided. One of quota is
-    /// answered then, since a refusal may rest on its counts.
+    /// answered then, since a refusal may rest on its counts. So is a refusal that would turn the booking away.
     pub fn observe(&mut self, output: &Output, context: &Context) {
         let app = context.replica.app();
         match output {
@@ -109,6 +109,11 @@ impl Sender {
                             let receipt = receipts.receipt(entry, command);
                             let holds = receipt.iter().flat_map(|receipt| receipt.leaf.holds.iter());
                             heard.held.extend(holds.map(|held| (held.pool, held.units.len() as u32)));
+                            later.push((awaited.ticket.clone(), heard));
+                        } else if matches!(
+                            heard.result,
+                            Err(Reason::NotAllowed | Reason::AccountSuspended | Reason::TooManyPartitions)
+                        ) {
                             later.push((awaited.ticket.clone(), heard));
                         } else {
                             _ = awaited.ticket.set(heard);

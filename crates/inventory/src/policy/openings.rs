@@ -26,7 +26,7 @@ pub struct Openings {
     pub partners: Option<Partners>,
     /// Of all partners that it has ever allowed, by number.
     pub charters: Tree<LedgerId, Arc<Charter>>,
-    /// The numbers of those that had none.
+    /// The numbers of those that had none, and of the ledgers of additions that it has left.
     pub unchartered: Partners,
     /// The ledgers of each partition that the ledger has approved as an addition.
     pub added: Arc<BTreeMap<PartitionId, Vec<LedgerId>>>,

@@ -89,9 +89,11 @@ impl Inventory {
         self.is_left().then_some(Reason::NotAllowed).or(lacks_overlap.then_some(Reason::InsufficientOverlap))
     }
 
-    /// A member of an opened partition that this base chain doesn't allow. An account's gateway isn't told of any.
+    /// A member of an opened partition that this base chain doesn't allow, nor is about to. An account's gateway isn't told of any.
     pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
         let side = &self.sides[0].state;
-        side.disallowed(partition).filter(|_| self.covers(&Author::Operator(side.ledger)))
+        side.disallowed(partition)
+            .and(side.disallowed_by(self.openings(), partition))
+            .filter(|_| self.covers(&Author::Operator(side.ledger)))
     }
 }

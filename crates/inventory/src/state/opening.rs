@@ -63,7 +63,9 @@ impl Side {
         let follows = |(at, hash): (PartitionId, Hash)| (at.index() + 1, hash) == (partition.index(), *previous);
         let given_up = last.filter(|&last| !follows(last)).map(|(at, _)| at);
         let undecided = given_up.map_or(*partition, |at| at.min(*partition));
-        if (given_up.is_some() && !replace) || self.summary.peers().chain([self.partition]).any(|at| at >= undecided) {
+        let is_later =
+            |at: PartitionId| at >= undecided && !(at.is_opened() && self.summary.rules.approves_beside_openings());
+        if (given_up.is_some() && !replace) || self.summary.peers().chain([self.partition]).any(is_later) {
             return Err(Reason::RivalAddition);
         }
         if !partners.is_empty() {

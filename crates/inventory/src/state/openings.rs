@@ -129,7 +129,7 @@ impl Side {
         self.send_all(&[self.base], names.cloned().map(Item::Knows).collect());
     }
 
-    /// Notes the ledgers of a partition that the ledger has approved. Once it is `installed`, they are partners.
+    /// Notes the ledgers of a partition that the ledger has approved. Once it is `installed`, they are partners, unless it has left them.
     pub fn note_addition(&mut self, partition: PartitionId, ledgers: &[LedgerId], installed: bool) {
         let is_added = partition.number().is_some_and(|at| usize::from(at) >= self.network.genesis().partitions.len());
         if !(is_added && self.partition == self.base && self.summary.rules.opens_sides()) {
@@ -137,9 +137,11 @@ impl Side {
         }
         Arc::make_mut(&mut self.summary.openings.added).insert(partition, ledgers.into());
         let partners = self.partners();
-        if installed && !ledgers.iter().all(|ledger| partners.contains(ledger)) {
-            self.summary.openings.partners =
-                Some(Arc::new(BTreeSet::from_iter(partners.iter().chain(ledgers).copied())));
+        let has_left =
+            |ledger| self.summary.rules.additions_respect_leaving() && self.has_decided_on(ledger, partition);
+        let new = Vec::from_iter(ledgers.iter().filter(|&&ledger| !partners.contains(&ledger) && !has_left(ledger)));
+        if installed && !new.is_empty() {
+            self.summary.openings.partners = Some(Arc::new(BTreeSet::from_iter(partners.iter().chain(new).copied())));
         }
     }
 

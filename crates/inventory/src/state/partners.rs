@@ -12,7 +12,7 @@ use chimera_ops::{AllowPartnersBody, Partner, Reason};
 use chimera_types::{Charter, Hash, LedgerId, Members, Network, PartitionId};
 
 use crate::channels::Item;
-use crate::policy::openings::Partners;
+use crate::policy::openings::{Openings, Partners};
 use crate::state::side::Side;
 
 impl Side {
@@ -31,8 +31,13 @@ impl Side {
 
     /// On a base chain: a member of the partition that this ledger doesn't allow.
     pub fn disallowed(&self, partition: PartitionId) -> Option<LedgerId> {
+        self.disallowed_by(&self.summary.openings, partition)
+    }
+
+    /// The same, as of the block that has left these `openings`.
+    pub fn disallowed_by(&self, openings: &Openings, partition: PartitionId) -> Option<LedgerId> {
         let founders = self.network.genesis().ledgers.len();
-        let allows = |other: LedgerId| match &self.summary.openings.partners {
+        let allows = |other: LedgerId| match &openings.partners {
             Some(partners) => partners.contains(&other),
             None => usize::from(other.max(self.ledger)) < founders,
         };
@@ -75,8 +80,23 @@ impl Side {
         self.check_charter(partner)?;
         let mut allowed = self.partners();
         Arc::make_mut(&mut allowed).remove(&partner.0);
-        self.summary.openings.partners = Some(allowed);
+        let openings = &mut self.summary.openings;
+        openings.partners = Some(allowed);
+        let is_approved = openings.added.values().flatten().any(|&ledger| ledger == partner.0);
+        if self.summary.rules.additions_respect_leaving() && is_approved && partner.1.is_none() {
+            Arc::make_mut(&mut openings.unchartered).insert(partner.0);
+        }
         Ok(())
+    }
+
+    /// Whether the other ledger has ever been allowed or left, by anything but this addition.
+    pub fn has_decided_on(&self, other: LedgerId, addition: PartitionId) -> bool {
+        let openings = &self.summary.openings;
+        let mut installed = openings.added.iter().filter(|&(&at, _)| at != addition && self.summary.reaches(at));
+        other != self.ledger
+            && (usize::from(other.max(self.ledger)) < self.network.genesis().ledgers.len()
+                || openings.unchartered.contains(&other)
+                || installed.any(|(_, ledgers)| ledgers.contains(&other)))
     }
 
     /// For each side with such a partner, the item that says whether it has left.

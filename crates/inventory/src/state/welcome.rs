@@ -25,6 +25,9 @@ impl Side {
         self.summary.channels.get_mut(&newcomer).into_iter().for_each(|channel| channel.is_open = true);
         if let Some(ledgers) = self.summary.openings.added.get(&newcomer).cloned() {
             self.note_addition(newcomer, &ledgers, true);
+            if self.disallowed(newcomer).is_some() {
+                self.send(newcomer, &Item::Left(true));
+            }
         }
         if self.summary.rules.welcomes_in_steps() {
             self.send_all(&[newcomer], self.consent_items());

@@ -352,3 +352,22 @@ fn units_that_are_pulled_to_an_invented_alias_stay_on_the_base_chain() {
     }
     assert_eq!(market.sides(AIR), [pair()]);
 }
+
+#[test]
+fn a_ledger_that_has_opened_a_partition_can_still_approve_another() {
+    let mut market = Market::new();
+    assert_eq!(market.pull(AIR, acme()), None);
+    let addition = proposal(&market.world, &[HOTEL, RAIL]);
+    assert_eq!(approve(&mut market.world, &addition, "a", false), None);
+}
+
+#[test]
+fn a_leaving_turns_nobody_away_until_it_is_decided() {
+    let mut market = Market::new();
+    let base = market.base(AIR);
+    let leaving = base.batch(&[json!({"op": "leave_partner", "key": "l", "ledger": "air", "partner": "rail"})]);
+    let block = base.joint(vec![leaving]);
+    assert_eq!(base.app.disallowed(pair()), None);
+    base.decide(&[AIR], block);
+    assert_eq!(base.app.disallowed(pair()), Some(RAIL));
+}

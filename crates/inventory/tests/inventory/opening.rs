@@ -398,3 +398,17 @@ fn a_new_partition_keeps_its_part_of_a_cap_that_is_divided_before_it_is_told_of_
     let block = chain.commit(vec![crate::pulling::batch(chain, &[ask])]);
     assert_eq!(crate::pulling::refusal(chain, block), None, "it has no quota to give");
 }
+
+#[test]
+fn an_addition_that_is_installed_after_a_leaving_does_not_undo_it() {
+    let (mut world, base) = (greeted(), PartitionId::listed(0));
+    world.order(json!({"op": "leave_partner", "key": "l", "ledger": "air", "partner": "rail"}));
+    carry(&mut world, ADDED, base);
+    carry(&mut world, base, ADDED);
+    assert_eq!(world.chain("air").app.disallowed(ADDED), Some(RAIL));
+    assert_eq!(world.chains[ADDED.index()].app.bar(false), Some(Reason::NotAllowed));
+
+    world.order(json!({"op": "allow_partners", "key": "back", "ledger": "air", "partners": ["rail"]}));
+    carry(&mut world, base, ADDED);
+    assert_eq!(world.chains[ADDED.index()].app.bar(false), None);
+}

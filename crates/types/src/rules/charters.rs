@@ -3,6 +3,16 @@
 use super::Rules;
 
 impl Rules {
+    /// Whether a partner that the operator has left stays so when an addition with it is installed.
+    pub fn additions_respect_leaving(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// Whether a ledger that has opened a partition can approve an addition. Before, it took that for a later addition.
+    pub fn approves_beside_openings(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// Whether evidence of double signing can name the charters under which it was signed. Before, each replica checked it with
     /// those of its process, so replicas could differ.
     pub fn evidence_names_charters(self) -> bool {
