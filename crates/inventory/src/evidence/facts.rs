@@ -59,6 +59,13 @@ pub struct Answered {
     pub is_in_sequel: bool,
 }
 
+impl Answered {
+    /// Whether it took units, if only another ledger's.
+    pub fn is_booking(&self) -> bool {
+        self.legs != 0 && self.kind != Kind::Amendment
+    }
+}
+
 /// A booking that stands in the kept blocks, with only the recovering ledger's holds.
 pub struct Kept {
     pub moment: Moment,
@@ -104,6 +111,8 @@ pub struct History {
     pub moves: Vec<Move>,
     /// Only those that found it standing.
     pub attested: Vec<Attested>,
+    /// That of the attestation from which its answer has its holds. It may have had other units before.
+    pub holds_shown_at: Option<Moment>,
     pub is_preempted: bool,
     /// As in [`Answered`].
     pub is_preempted_in_sequel: bool,
@@ -129,13 +138,28 @@ impl History {
         }
     }
 
-    /// If nothing else proves the booking, it begins with the first attestation that shows the most.
-    pub fn answer_by_attestation(&mut self) {
-        let shown = self.attested.iter().filter(|own| self.answered.is_none() && !own.holds.is_empty());
-        if let Some(first) = shown.min_by_key(|own| (!own.shows_all_legs(), own.moment)) {
-            let (made, Attested { moment, legs, .. }) = (first.booking(), first);
-            let kind = kind_of_booking(&made);
-            self.answered = Some(Answered { moment: *moment, kind, made, legs: *legs, is_in_sequel: false });
+    /// If nothing else proves this ledger's legs, it has those of the first attestation that shows them. Every ledger must
+    /// list it alike, so all else comes from the earliest proof of any leg, which may be a `partners` record.
+    pub fn answer_by_attestation(&mut self, partners: Option<Answered>) {
+        self.attested.sort_by_key(|own| own.moment);
+        let since = |time_ms| self.attested.iter().filter(move |own| own.moment.0 >= time_ms);
+        let first_own = |time_ms| since(time_ms).find(|own| own.shows_all_legs() || !own.holds.is_empty());
+        match &mut self.answered {
+            Some(own) => own.legs |= partners.filter(|twin| twin.moment.0 == own.moment.0).map_or(0, |twin| twin.legs),
+            None => {
+                let earliest = partners.filter(|record| first_own(record.moment.0).is_some()).or_else(|| {
+                    let first = self.attested.first()?;
+                    let (made, &Attested { moment, legs, .. }) = (first.booking(), first);
+                    Some(Answered { moment, kind: kind_of_booking(&made), made, legs, is_in_sequel: false })
+                });
+                let Some(mut earliest) = earliest else { return };
+                let Some(own) = first_own(earliest.moment.0) else { return };
+                earliest.made.holds = own.holds.clone();
+                (self.answered, self.holds_shown_at) = (Some(earliest), Some(own.moment));
+            }
+        }
+        if let Some(own) = self.answered.as_mut().filter(|own| own.is_booking()) {
+            own.legs = since(own.moment.0).fold(own.legs, |legs, attested| legs | attested.legs);
         }
     }
 
@@ -221,6 +245,8 @@ type Unplaced = (String, Vec<Held<PoolDigest>>);
 pub struct Facts {
     pub(super) ledger: LedgerId,
     pub(super) keys: BTreeMap<Named, History>,
+    /// The bookings that other ledgers' gateways show, without this ledger's legs.
+    pub(super) partners: BTreeMap<Named, Answered>,
     pub(super) pools: BTreeMap<PoolDigest, String>,
     /// By the first half of their digests.
     pub(super) operations: BTreeMap<[u8; 16], Body>,
@@ -385,8 +411,8 @@ impl Facts {
                 if head.role != Role::Booking && !holds.is_empty() {
                     return Some(());
                 }
-                // A ledger isn't told the reason for a refusal, nor another ledger's legs.
-                if sight != Sight::Account && (verdict.reason.is_some() || sight != Sight::Ledger(self.ledger)) {
+                // A ledger isn't told the reason for a refusal.
+                if sight != Sight::Account && verdict.reason.is_some() {
                     return Some(());
                 }
                 let name = |&Held { leg, ledger, pool: number, ref units }: &Held<Var>| {
@@ -405,7 +431,12 @@ impl Facts {
                     refers_to: None,
                 };
                 let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
-                self.add_answer(named, Answered { moment, kind, made, legs, is_in_sequel: self.reads_sequel });
+                let answered = Answered { moment, kind, made, legs, is_in_sequel: self.reads_sequel };
+                if [Sight::Account, Sight::Ledger(self.ledger)].contains(&sight) {
+                    self.add_answer(named, answered);
+                } else if answered.is_booking() && self.partners.get(&named).is_none_or(|old| old.moment < moment) {
+                    self.partners.insert(named, answered);
+                }
             }
             Role::Status(state, _) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;

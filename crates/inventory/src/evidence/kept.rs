@@ -103,6 +103,7 @@ impl Facts {
     /// Finds the booking of each amendment and attestation. Returns the kept bookings that have a contested unit, or are open holds.
     fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
         let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
+        let mut originals = Vec::new();
         for ((account, key), history) in &mut self.keys {
             let Some(answered) = &mut history.answered else { continue };
             let body = self.operations.get(&answered.made.operation);
@@ -115,8 +116,9 @@ impl Facts {
                     .or_default()
                     .push(key.clone());
                 told.extend(body.map(|body| (account.clone(), body.clone())));
-            } else if !answered.made.holds.is_empty() {
+            } else if answered.is_booking() {
                 history.refers_to = body.and_then(Body::booking).map(Key::to_string).or(history.refers_to.take());
+                originals.extend(history.refers_to.clone().map(|original| (account.clone(), original)));
                 history.is_told_in_full = body.is_some();
                 if let Some(Body::Book(bundle)) = body.filter(|_| !answered.made.is_whole) {
                     answered.made.legs = notes_of(bundle);
@@ -126,6 +128,8 @@ impl Facts {
                 lost.extend(Key::new(key).map(|key| (account.clone(), key)));
             }
         }
+        // Only keys that have a history are looked up in the kept blocks.
+        originals.into_iter().for_each(|named| _ = self.of(named));
         told.iter().for_each(|(account, body)| riddles.solve(self, account, body, &mut Vec::new()));
         let asked = self.attestations.0.iter().flat_map(|(digest, all)| all.iter().map(move |own| (digest, own)));
         let asked =
@@ -231,7 +235,7 @@ impl Facts {
         for (named, history) in &mut self.keys {
             let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
             let Some((account, key)) = account.zip(Key::new(&named.1)) else {
-                history.answer_by_attestation();
+                history.answer_by_attestation(self.partners.remove(named));
                 continue;
             };
             let name = Name { account, key };
@@ -246,7 +250,7 @@ impl Facts {
                 (head.height.0 > decided).then(|| self.refutation.note_replaced(head.height.0));
             }
             if found.first.is_none() {
-                history.answer_by_attestation();
+                history.answer_by_attestation(self.partners.remove(named));
             }
             let is_proven = |ordinal| {
                 let both = history.answered.as_ref().zip(records.answer(ordinal));

@@ -278,7 +278,8 @@ fn sort_out(
         (Some(Kept { moment, hold_until, is_revoked_by_leg, holds, .. }), _) => {
             (title(false, moment.0, Kind::Booking), moment, hold_until, is_revoked_by_leg, holds, None)
         }
-        (None, Some(Answered { moment, kind, mut made, .. })) if !made.holds.is_empty() => {
+        (None, Some(answered)) if answered.is_booking() => {
+            let Answered { moment, kind, mut made, .. } = answered;
             let (hold_until, holds) = (made.verdict.expires_ms.unwrap_or(0), std::mem::take(&mut made.holds));
             (title(true, moment.0, kind), moment, hold_until, made.legs.are_revoked_singly, holds, Some(made))
         }
@@ -324,7 +325,7 @@ fn sort_out(
     Ok(Booking {
         partition,
         title,
-        moment,
+        moment: history.holds_shown_at.unwrap_or(moment),
         hold_until: hold_until.max(fate.extended_to_ms),
         holds: moves.holds(&holds),
         first_holds: holds,

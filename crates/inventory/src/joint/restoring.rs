@@ -115,7 +115,9 @@ impl Market<'_> {
                     spent += story.amended.iter().map(|change| STORY_POOLS + change.holds.len()).sum::<usize>();
                     story
                 });
-                versions.push(story.filter(|story| story.is_valid(self.ledgers[slot], &self.ledgers)));
+                versions.push(
+                    story.filter(|story| story.is_valid(self.ledgers[slot], &self.ledgers, self.book.summary.rules)),
+                );
             }
             self.restore_key(&title, &versions, Var(index));
             (spent, index) = (spent + STORY_POOLS, index + 1);
@@ -217,6 +219,8 @@ impl Market<'_> {
             answer.trailer.awaited = other.filter(|_| booking.is_none()).map(|other| other.key.into());
             role = Role::Amendment(booking);
         } else if answer.holds.is_empty() {
+            // Lists that agree on a booking without any leg are false.
+            answer.verdict.reason?;
             // Nothing says which pools it named, so the key stays for ever.
             answer.others.push((self.ledgers[0], Var(UNKNOWN_POOL.into())));
         } else {

@@ -11,7 +11,7 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::{KEY, LEGS_MAX, MARK, OPTION_POOLS, POOL_NAME, POOLS_PER_OPTION_MAX, REASON};
 use chimera_ops::wire::Key;
 use chimera_ops::{BookingState, Effect, Held, Remarks, Units, Verdict};
-use chimera_types::{Entry, Hash, Height, LedgerId, encode};
+use chimera_types::{Entry, Hash, Height, LedgerId, Rules, encode};
 
 use crate::records::amended::Amended;
 use crate::records::format::{Label, LegNotes, Revocation, Trailer};
@@ -153,7 +153,7 @@ pub struct Story {
 
 impl Story {
     /// Whether it is within the limits of an operation. A ledger beyond its fault bound can sign any list.
-    pub fn is_valid(&self, ledger: LedgerId, ledgers: &[LedgerId]) -> bool {
+    pub fn is_valid(&self, ledger: LedgerId, ledgers: &[LedgerId], rules: Rules) -> bool {
         let is_key = |key: &String| Key::new(key).is_some();
         let is_hold = |held: &Held<String>| {
             (held.ledger == ledger && usize::from(held.leg) < LEGS_MAX && POOL_NAME.allows(held.pool.len()))
@@ -170,7 +170,7 @@ impl Story {
             let is_extension = self.title.kind == Kind::Amendment
                 && matches!(verdict.effect, Some(Effect::Extended | Effect::Unchanged));
             (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
-                && holds.is_empty() != is_taken
+                && (holds.is_empty() != is_taken || (is_taken && rules.restores_bookings_without_own_legs()))
                 && verdict.expires_ms.is_some() == (is_extension || (is_taken && self.title.kind == Kind::Hold))
                 && (verdict.expires_ms != Some(0) && verdict.business.is_none())
                 && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))

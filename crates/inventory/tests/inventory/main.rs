@@ -39,6 +39,7 @@ mod offering;
 mod on_demand;
 mod opening;
 mod partial_evidence;
+mod partial_proofs;
 mod privacy;
 mod properties;
 mod pruning;

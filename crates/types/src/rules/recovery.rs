@@ -13,6 +13,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A ledger can list a booking of which it has no leg left.
+    pub fn restores_bookings_without_own_legs(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A list can end a held replacement ahead of its original, and give a kept leg its deadline or none. One that
     /// can't have its units comes back revoked, so that its key isn't forgotten.
     pub fn restores_replacements_exactly(self) -> bool {

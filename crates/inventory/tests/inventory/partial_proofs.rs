@@ -1,0 +1,89 @@
+//! Bookings of which each proof shows only a part.
+
+use chimera_ops::BookingState::*;
+use chimera_ops::Effect;
+use serde_json::Value;
+
+use crate::amending_legs::{of_room, reseat};
+use crate::disaster::*;
+use crate::evidence::{feed, held, home, on_sale};
+use crate::harness::*;
+
+fn lose(disaster: &mut Disaster, op: Value) -> (Value, chimera_ops::Outcome) {
+    (op.clone(), disaster.lose(op))
+}
+
+fn attest_as(ledger: &str) -> Value {
+    with(with(amend("attest", "voucher", "anna"), "ledger", ledger), "account", ACCOUNT)
+}
+
+fn assert_has_her_units(Disaster { lost, kept }: &mut Disaster) {
+    let [then, now] = [lost, &mut *kept].map(|world| world.main().app.read_booking(ACCOUNT, "anna"));
+    assert_eq!((now.state, now.holds), (Booked, then.holds));
+    assert!(feed(kept).iter().any(|change| change.booking == "anna"));
+    assert_eq!(kept.send(amend("cancel", "at-last", "anna")).effect, Some(Effect::Released));
+}
+
+#[test]
+fn a_replacements_operation_ends_a_kept_booking_of_other_units() {
+    for is_held in [false, true] {
+        let mut disaster = Disaster::after(|world| _ = world.send(home("old", &[0])));
+        let op = with(home("new", &[5]), "replaces", "old");
+        let shown = lose(&mut disaster, if is_held { held(op) } else { op });
+        let plan = disaster.recover(&certificates_with_operations(&[shown]));
+        disaster.load_lists(&plan);
+        disaster.kept.send(with(amend("confirm", "pay", "new"), "partition", "hotel"));
+        assert_eq!(["old", "new"].map(|key| disaster.kept.chain("hotel").state(key)), [Replaced, Booked]);
+        assert_eq!(on_sale(&mut disaster.kept, "hotel", "home"), "0-4,6-9");
+    }
+}
+
+#[test]
+fn an_attested_bundle_comes_back_though_one_ledger_has_no_leg_left() {
+    for leg in [0, 1] {
+        let mut disaster = Disaster::after(|_| ());
+        disaster.lose(trip("anna", 1));
+        disaster.lose(with(amend("cancel", "shorten", "anna"), "legs", vec![leg]));
+        let shown = lose(&mut disaster, amend("attest", "voucher", "anna"));
+        disaster.recover(&certificates_with_operations(&[shown]));
+        assert_has_her_units(&mut disaster);
+    }
+}
+
+#[test]
+fn the_operators_attestations_restore_a_bundle_together() {
+    let mut disaster = Disaster::after(|_| ());
+    disaster.lose(held(trip("anna", 1)));
+    let first = lose(&mut disaster, attest_as("hotel"));
+    disaster.lose(amend("confirm", "pay", "anna"));
+    let second = lose(&mut disaster, attest_as("rail"));
+    disaster.recover(&certificates_with_operations(&[first, second]));
+    assert_has_her_units(&mut disaster);
+}
+
+#[test]
+fn one_operators_attestation_restores_no_half_of_a_bundle() {
+    let mut disaster = Disaster::after(|_| ());
+    disaster.lose(trip("anna", 1));
+    let shown = lose(&mut disaster, attest_as("hotel"));
+    let plan = disaster.recover(&certificates_with_operations(&[shown]));
+    disaster.load_lists(&plan);
+    assert_eq!(disaster.kept.main().state("anna"), Unknown);
+    assert_eq!(on_sale(&mut disaster.kept, "hotel+rail", "room"), "1-9");
+}
+
+#[test]
+fn an_attestation_adds_the_leg_that_a_partners_gateway_lacks() {
+    let mut disaster = Disaster::after(|_| ());
+    disaster.lose(held(trip("anna", 1)));
+    disaster.lose(amend("confirm", "pay", "anna"));
+    let gateway = disaster.gateway(operator(RAIL), |_| ());
+    // Her room was another's after she had booked.
+    let other = lose(&mut disaster, trip("ben", 1));
+    disaster.lose(amend("cancel", "unseen", "ben"));
+    let moved = disaster.lose(of_room(reseat("leak", "anna", "room", 1)));
+    assert_eq!(moved.reason, None);
+    let shown = lose(&mut disaster, amend("attest", "voucher", "anna"));
+    disaster.recover(&[gateway, certificates_with_operations(&[other, shown])].concat());
+    assert_has_her_units(&mut disaster);
+}
