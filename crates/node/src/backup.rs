@@ -10,7 +10,7 @@ use chimera_store::Store;
 use chimera_types::{Height, LedgerId, Network, PartitionId, SetId, Sets};
 
 use crate::data_dir::{self, ADDITIONS, DataDir};
-use crate::handover_store::{epochs_in, file_of, read_in};
+use crate::handover_store::{epochs_in, file_of, first_damaged_in, read_in};
 use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
 use crate::sides::{BIRTHS, Sides};
@@ -54,7 +54,8 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     let is_own = |own: &_| served.contains(own) && source.has_joined(*own);
     let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(is_own);
     let births = Sides::open(from, false)?.births;
-    on_damage.judge(find_absent(allowed.into_iter().filter(has_run).chain(births.logged()), &partitions, &network))?;
+    let due = allowed.into_iter().filter(has_run).chain(births.logged());
+    on_damage.judge(find_absent(from, due, &partitions, &network)?)?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
     for partition in partitions {
         folders.extend([source.store_path(partition), source.handovers_path(partition)]);
@@ -66,6 +67,7 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
         // The validator may yet vote in partitions that the copy knows nothing of, so the first two stay behind.
         copy_files(from, partial, &[ADDITIONS, BIRTHS, label::NAME])?;
         on_damage.judge((!copy.complete_logs()?).then(|| "a journal is damaged or missing".into()))?;
+        on_damage.judge(find_partners_damage(partial)?)?;
         for partition in copy.partitions()? {
             on_damage.judge(find_damage(partial, &network, partition, &served)?)?;
             // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
@@ -97,7 +99,7 @@ pub fn copy_archive(
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
     let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
     let ledger = role.archived().context("a permit is for an archive")?;
-    on_damage.judge(find_absent(network.partitions_of(ledger).chain(births.logged()), &partitions, &network))?;
+    on_damage.judge(find_absent(from, network.partitions_of(ledger).chain(births.logged()), &partitions, &network)?)?;
     make_copy(config, to, |partial| {
         let mut heights = Vec::new();
         for partition in partitions {
@@ -106,6 +108,7 @@ pub fn copy_archive(
             heights.push((network.partition_name(partition).into(), copied.ok()));
         }
         copy_folder(&from.join(partners::FOLDER), partial)?;
+        on_damage.judge(find_partners_damage(partial)?)?;
         copy_files(from, partial, &[]).map(|()| heights)
     })
 }
@@ -132,9 +135,29 @@ fn copy_running(
     Ok(Err(damage.unwrap_or_else(|| format!("blocks of {} are missing", network.partition_name(partition)))))
 }
 
-fn find_absent(mut due: impl Iterator<Item = PartitionId>, found: &[PartitionId], network: &Network) -> Option<String> {
-    let absent = due.find(|partition| !found.contains(partition))?;
-    Some(format!("the folder of {} is missing", network.partition_name(absent)))
+/// An idle partition may have no log, but every folder is made with the name of its owner. So an empty one has lost files.
+fn find_absent(
+    disk: &Path,
+    due: impl Iterator<Item = PartitionId>,
+    found: &[PartitionId],
+    network: &Network,
+) -> Result<Option<String>> {
+    // The folder of an opened partition that isn't due may be in the making.
+    for partition in due.chain(found.iter().copied().filter(|partition| !partition.is_opened())) {
+        let name = network.partition_name(partition);
+        if !found.contains(&partition) {
+            return Ok(Some(format!("the folder of {name} is missing")));
+        } else if data_dir::names_in(&data_dir::store_in(disk, network, partition))?.is_empty() {
+            return Ok(Some(format!("the folder of {name} has lost its log")));
+        }
+    }
+    Ok(None)
+}
+
+/// Reads back the base handovers of the ledgers whose chains the process doesn't run.
+fn find_partners_damage(copy: &Path) -> Result<Option<String>> {
+    let file = first_damaged_in(&copy.join(partners::FOLDER))?.map(|id| file_of(partners::FOLDER.as_ref(), id));
+    Ok(file.map(|file| format!("a partner's handover is damaged (remove {})", file.display())))
 }
 
 /// Reads back a partition's log, its snapshot and its handovers: all of the `own` ledgers', and others' since that snapshot.

@@ -231,6 +231,18 @@ pub(crate) fn epochs_in(root: &Path, ledger: LedgerId) -> Result<Vec<Epoch>> {
     Ok(epochs)
 }
 
+/// Reads every step that has a file, up to the first that is damaged.
+pub(crate) fn first_damaged_in(root: &Path) -> Result<Option<SetId>> {
+    for (ledger, _) in numbered(root)? {
+        for id in epochs_in(root, ledger)?.into_iter().map(|epoch| SetId { ledger, epoch }) {
+            if read_in(root, id)?.is_none() {
+                return Ok(Some(id));
+            }
+        }
+    }
+    Ok(None)
+}
+
 impl HandoverStore for DiskHandovers {
     fn get(&self, id: SetId) -> Option<Step> {
         // Whoever asks turns to a peer. The step stays held, so the next question reads it again.

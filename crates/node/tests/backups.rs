@@ -17,6 +17,16 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read).collect()
 }
 
+/// The file of the hotel's first change of validators.
+fn first_handover() -> Vec<u8> {
+    let cluster = Cluster::running(&[0], &[0]);
+    let validators = json!([{"name": "v0", "weight": 2}]);
+    cluster.submit(0, [json!({"op": "set_validators", "key": "v1", "ledger": "hotel", "validators": validators})]);
+    let handover = cluster.config(0).data_dir.join("hotel.handovers/0/0/1");
+    eventually("a handover", || handover.exists());
+    std::fs::read(handover).unwrap()
+}
+
 #[test]
 fn damage_to_a_log_a_snapshot_or_a_handover_fails_the_backup_and_leaves_nothing() {
     let mut cluster = Cluster::running(&[0], &[0]);
@@ -60,14 +70,14 @@ fn a_snapshot_of_a_running_validator_is_not_changed_and_its_backup_has_the_journ
         (cluster.config(0), ["snapshot", "backup"].map(|name| cluster.dir.path().join(name)));
     let mut files = BTreeMap::new();
     eventually("a quiet moment", || std::mem::replace(&mut files, contents(&live.data_dir)) == files);
-    files.insert(live.data_dir.join("partners/7/0/1"), b"a step".into());
+    files.insert(live.data_dir.join("partners/0/0/1"), first_handover());
     for (path, bytes) in files {
         let path = snapshot.join(path.strip_prefix(&live.data_dir).unwrap());
         std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, bytes)).unwrap();
     }
     let before = contents(&snapshot);
     back_up(&Config { data_dir: snapshot.clone(), ..live.clone() }, &backup, OnDamage::Fail).unwrap();
-    assert!(contents(&snapshot) == before && backup.join("partners/7/0/1").exists());
+    assert!(contents(&snapshot) == before && backup.join("partners/0/0/1").exists());
 
     [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
     let has_trip = |bytes: &Vec<u8>| bytes.windows(4).any(|word| word == b"trip");
@@ -96,4 +106,43 @@ fn a_founders_disk_needs_no_folder_of_a_ledger_that_its_config_omits() {
     let backup = cluster.dir.path().join("backup");
     assert!(back_up(&cluster.config(0), &backup, OnDamage::Fail).is_err());
     back_up(&config, &backup, OnDamage::Fail).unwrap();
+}
+
+/// What a backup and an archive's copy refuse, once a whole disk has been spoilt.
+fn refusals_after(spoil: impl FnOnce(&Path)) -> [String; 2] {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    let (config, path) = (cluster.config(0), |name: &str| cluster.dir.path().join(name));
+    let (network, key) = (read_network_of(&config).unwrap(), read_key(&config.key).unwrap());
+    let permit = PermitFile::sign(&network, "hotel".into(), &key, key.identity());
+    std::fs::write(path("permit"), serde_json::to_vec(&permit).unwrap()).unwrap();
+    let copy = |name: &str, on_damage| {
+        let archive = copy_archive(&config, &path("permit"), &path(name).with_extension("copy"), on_damage);
+        [back_up(&config, &path(name), on_damage), archive.map(drop)]
+    };
+    copy("whole", OnDamage::Fail).into_iter().for_each(Result::unwrap);
+    spoil(&config.data_dir);
+    copy("evidence", OnDamage::Warn).into_iter().for_each(Result::unwrap);
+    copy("spoilt", OnDamage::Fail).map(|copied| copied.unwrap_err().to_string())
+}
+
+#[test]
+fn a_folder_that_has_lost_its_files_fails_every_copy() {
+    let empty = |disk: &Path| {
+        contents(&disk.join("hotel.store")).keys().try_for_each(std::fs::remove_file).unwrap();
+    };
+    for refusal in refusals_after(empty) {
+        assert!(refusal.contains("the folder of hotel has lost its log"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_partners_damaged_handover_fails_every_copy() {
+    let spoil = |disk: &Path| {
+        std::fs::create_dir_all(disk.join("partners/7/0")).unwrap();
+        std::fs::write(disk.join("partners/7/0/1"), "no step").unwrap();
+    };
+    for refusal in refusals_after(spoil) {
+        assert!(refusal.contains("(remove partners/7/0/1)"), "{refusal}");
+    }
 }
