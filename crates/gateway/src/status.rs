@@ -52,6 +52,8 @@ pub struct OwnSeat {
     pub identity: Identity,
     /// The ledgers whose base chains it runs, including those that it has left.
     pub ledgers: Vec<String>,
+    /// Those of its config. Amid a rotation, they may still count on its former key.
+    pub configured: Vec<String>,
 }
 
 impl Status {

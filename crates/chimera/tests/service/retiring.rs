@@ -221,6 +221,9 @@ fn a_validator_stays_for_a_ledger_that_has_yet_to_switch_to_its_new_key() {
     site.add_successor("n", "next", "hotel,rail");
     site.run("hotel", "validators rotate --ledger hotel --card next.card.json").ok();
     assert_that_rail_may_need_the_newcomer(&site);
+    let ask_itself = |question: &str| site.run_at(site.api("next"), "account", question);
+    eventually("its word on the hotel", || (ask_itself("status --stop n --ledger hotel").code == 0).then_some(()));
+    ask_itself("status --stop n").exits(3);
 }
 
 #[test]

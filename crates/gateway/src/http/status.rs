@@ -90,8 +90,13 @@ pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) ->
 
 fn own_seat(router: &Router, network: &Network) -> Option<OwnSeat> {
     let node = router.shared().node().filter(|_| router.shared().role() == Role::Validator)?;
-    let ledgers = router.shared().served_ledgers(network).map(|ledger| network.ledger(ledger).name.clone());
-    Some(OwnSeat { identity: node.identity(), ledgers: ledgers.collect() })
+    let name = |ledger| network.ledger(ledger).name.clone();
+    let ledgers = router.shared().served_ledgers(network).map(name).collect();
+    Some(OwnSeat {
+        identity: node.identity(),
+        ledgers,
+        configured: node.configured_ledgers().into_iter().map(name).collect(),
+    })
 }
 
 /// A partition that the status doesn't show may need any member of its ledger.

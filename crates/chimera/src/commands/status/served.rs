@@ -27,7 +27,9 @@ impl Served {
     }
 
     pub fn by_own_api(network: &Network, own: &OwnSeat) -> Served {
-        Served::new(network, own.ledgers.len(), |&ledger| own.ledgers.contains(&network.ledger(ledger).name))
+        let configured = own.configured.iter().filter_map(|name| network.ledger_named(name)).collect();
+        let has = |&ledger: &LedgerId| own.ledgers.contains(&network.ledger(ledger).name);
+        Served { configured, ..Served::new(network, own.ledgers.len(), has) }
     }
 
     /// Calls one key at each of its `seats`, since a process answers only for the ledgers that its config still has.
