@@ -768,7 +768,7 @@ export type Search =
       pools: string[];
       prefix?: never;
       /**
-       * With `prefix`: also the pools that are retired, until they are pruned.
+       * With `prefix` or `containing`: also the pools that are retired, until they are pruned.
        */
       retired?: boolean;
       /**
@@ -789,14 +789,14 @@ export type Search =
       pools?: never;
       prefix: string;
       /**
-       * With `prefix`: also the pools that are retired, until they are pruned.
+       * With `prefix` or `containing`: also the pools that are retired, until they are pruned.
        */
       retired?: boolean;
       same_units?: false;
     }
   | {
       /**
-       * With `prefix`: only names that have this text. They come in the order in which they were stocked.
+       * In place of `pools`: only names that have this text. They come in the order in which they were stocked.
        */
       containing: string;
       /**
@@ -808,9 +808,9 @@ export type Search =
       op: "search";
       partition: string;
       pools?: never;
-      prefix: string;
+      prefix?: string;
       /**
-       * With `prefix`: also the pools that are retired, until they are pruned.
+       * With `prefix` or `containing`: also the pools that are retired, until they are pruned.
        */
       retired?: boolean;
       same_units?: false;

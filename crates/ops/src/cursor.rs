@@ -229,7 +229,7 @@ impl Search {
     /// A search in order of name has none.
     pub fn scope(&self, network: &Network, partition: PartitionId) -> Option<CursorScope> {
         let text = self.containing.as_ref()?;
-        Some(CursorScope::new(SEARCH, network, (partition, &self.ledger, &self.prefix, text)))
+        Some(CursorScope::new(SEARCH, network, (partition, &self.ledger, self.beginning(), text)))
     }
 }
 

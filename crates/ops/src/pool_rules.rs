@@ -110,7 +110,8 @@ macro_rules! pool_rules {
             }
 
             fn read<'de, A: MapAccess<'de>>(self, from: &mut A, to: &mut PoolRules) -> Result<(), A::Error> {
-                match self { $(PoolRule::$rule => from.next_value().map(|value| to.$field = value)),* }
+                match self { $(PoolRule::$rule => to.$field = from.next_value::<Option<_>>()?.unwrap_or_default()),* }
+                Ok(())
             }
 
             fn write<M: SerializeMap>(self, from: &PoolRules, to: &mut M) -> Result<(), M::Error> {
@@ -223,6 +224,14 @@ impl<'de> Visitor<'de> for NamedRules {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn null_lifts_any_rule() {
+        for &rule in PoolRule::ALL {
+            let read: NamedRules = serde_json::from_value(serde_json::json!({rule.name(): null})).unwrap();
+            assert_eq!(read, NamedRules::default().naming(rule));
+        }
+    }
 
     #[test]
     fn the_first_six_rules_keep_the_bytes_of_0_3_0() {

@@ -1119,7 +1119,7 @@ class Search(TypedDict):
     assurance: NotRequired[Assurance]
     consistency: NotRequired[Consistency]
     containing: NotRequired[str]
-    """With `prefix`: only names that have this text. They come in the order in which they were stocked."""
+    """In place of `pools`: only names that have this text. They come in the order in which they were stocked."""
 
     cursor: NotRequired[str]
     """The `next` of the page before."""
@@ -1131,7 +1131,7 @@ class Search(TypedDict):
     pools: NotRequired[list[str]]
     prefix: NotRequired[str]
     retired: NotRequired[bool]
-    """With `prefix`: also the pools that are retired, until they are pruned."""
+    """With `prefix` or `containing`: also the pools that are retired, until they are pruned."""
 
     same_units: NotRequired[bool]
     """With `pools`: the answer's `free` also says how many units are free in all of them."""

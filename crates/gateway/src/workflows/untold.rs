@@ -77,7 +77,7 @@ pub fn cite(answer: &mut Outcome, ledger: LedgerId, view: ReadView) {
 pub fn add_pools(page: &mut Outcome, (search, untold): (&Search, &[usize]), ledger: LedgerId, view: ReadView) {
     let (app, limit) = (view.replica.app(), search.limit.unwrap_or(PAGE_DEFAULT) as usize);
     let (pools, next) = (page.pools.get_or_insert_default(), &mut page.next);
-    if search.prefix.is_none() {
+    if search.beginning().is_none() {
         for &at in untold {
             let rules = app.read_pool(View::Decided, ledger, &pools[at].pool).rules;
             if rules.shared {

@@ -265,7 +265,7 @@ impl Inventory {
         let Some(slot) = self.slot(ledger) else { return SearchPage::default() };
         let (side, cursor) = (&self.sides[slot], search.cursor.as_deref().unwrap_or_default());
         let limit = search.limit.unwrap_or(PAGE_DEFAULT) as usize;
-        let Some(prefix) = &search.prefix else {
+        let Some(prefix) = search.beginning() else {
             let names: BTreeSet<&String> = search.pools.iter().filter(|name| name.as_str() > cursor).collect();
             return page(names.into_iter().map(|name| (name.clone(), Some(self.read_pool(at, ledger, name)))), limit);
         };

@@ -13,10 +13,10 @@ bodies! {
         pub pools: Vec<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub prefix: Option<String>,
-        /// With `prefix`: only names that have this text. They come in the order in which they were stocked.
+        /// In place of `pools`: only names that have this text. They come in the order in which they were stocked.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub containing: Option<String>,
-        /// With `prefix`: also the pools that are retired, until they are pruned.
+        /// With `prefix` or `containing`: also the pools that are retired, until they are pruned.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub retired: bool,
         /// With `pools`: the answer's `free` also says how many units are free in all of them.
@@ -38,16 +38,25 @@ fn is_position(text: &str) -> bool {
     text.parse().is_ok_and(|position| POSITIONS.contains(&position))
 }
 
+impl Search {
+    /// What the names that it looks for begin with, unless it lists them.
+    pub fn beginning(&self) -> Option<&str> {
+        self.prefix.as_deref().or(self.containing.as_ref().map(|_| ""))
+    }
+}
+
 impl Json for Search {
     fn check(&self) -> Checked {
-        match &self.prefix {
-            Some(_) if !self.pools.is_empty() => Err(OpError::invalid("prefix", "can't go with pools")),
+        match self.beginning() {
+            Some(_) if !self.pools.is_empty() => Err(OpError::invalid(
+                if self.prefix.is_some() { "prefix" } else { "containing" },
+                "can't go with pools",
+            )),
             Some(_) if self.same_units => Err(OpError::invalid("same_units", "goes only with pools")),
             Some(prefix) => within("prefix", prefix.len(), PREFIX),
             None => pool_names(&self.pools, POOLS),
         }?;
         match (&self.containing, &self.cursor) {
-            (Some(_), _) if self.prefix.is_none() => Err(OpError::invalid("containing", "goes only with prefix")),
             (Some(_), Some(cursor)) if !is_position(crate::cursor::position(cursor)) => {
                 Err(OpError::invalid("cursor", "is not from a search with containing"))
             }
@@ -58,7 +67,7 @@ impl Json for Search {
     }
 
     fn constraints() -> Constraints {
-        let mut scan = given(&["prefix", "containing"], &["pools", "same_units"]);
+        let mut scan = given(&["containing"], &["pools", "same_units"]);
         scan["properties"]["cursor"] = json!({"pattern": crate::cursor::pattern(POSITION_PATTERN)});
         let mut listed = pools(POOLS);
         listed["uniqueItems"] = false.into();
@@ -103,6 +112,14 @@ impl Read for Search {
 #[cfg(test)]
 mod tests {
     use regex_automata::meta::Regex;
+
+    #[test]
+    fn containing_needs_no_prefix_and_takes_no_pools() {
+        let mut search = serde_json::json!({"op": "search", "partition": "a", "ledger": "a", "containing": "07-14"});
+        assert!(crate::Request::parse(search.to_string().as_bytes()).is_ok());
+        search["pools"] = ["room"].into();
+        assert!(crate::Request::parse(search.to_string().as_bytes()).is_err());
+    }
 
     #[test]
     fn a_search_with_containing_takes_just_the_cursors_that_its_schema_does() {
