@@ -22,12 +22,19 @@ joined = Path(localnet["genesis"]).with_name("charters.json")
 charters = json.loads(joined.read_bytes()) if joined.exists() else []
 gateways = [gateway["url"] for gateway in localnet["gateways"]]
 
+
+def operator_of(ledger: str) -> Client:
+    # Where there are several marketplaces, each operator has its own gateway.
+    own = localnet.get("operator_gateways", {}).get(ledger)
+    return Client(genesis, [own["url"]] if own else gateways, localnet["operator_tokens"][ledger], charters=charters)
+
+
 carrier = sys.argv[2] if len(sys.argv) > 2 else "rail"
 key, partition = str(uuid.uuid4()), "+".join(sorted([carrier, "hotel"]))
 legs: list[Leg] = []
 options: list[CheckOption] = []
 for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key}")]:
-    with Client(genesis, gateways, localnet["operator_tokens"][ledger], charters=charters) as operator:
+    with operator_of(ledger) as operator:
         operator.send(
             {"op": "stock", "key": key, "ledger": ledger, "pool": pool, "units": "0-9", "partition": partition}
         )
@@ -35,7 +42,7 @@ for ledger, pool in [(carrier, f"Wien-Graz/{key}"), ("hotel", f"Graz/Double/{key
     options.append({"ledger": ledger, "pools": [pool], "count": 1})
 
 # The hotel sells this room only on its own terms. Its pricing service signs an offer, and the marketplace attaches that.
-with Client(genesis, gateways, localnet["operator_tokens"]["hotel"], charters=charters) as hotel:
+with operator_of("hotel") as hotel:
     signer = OfferSigner(hotel.verifier, secrets.token_hex(32))
     rules: PoolRules = {"offer_keys": [signer.identity]}
     hotel.send({"op": "set_rules", "key": f"rules-{key}", "ledger": "hotel", "pools": legs[1]["pools"], "rules": rules})
@@ -82,7 +89,7 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     print("changed:", changed["holds"])
 
     # The carrier moves its own leg to seat 9.
-    with Client(genesis, gateways, localnet["operator_tokens"][carrier], charters=charters) as operator:
+    with operator_of(carrier) as operator:
         amended = operator.send(
             {
                 "op": "amend",

@@ -28,7 +28,7 @@ from pathlib import Path
 from aiohttp import web
 
 from chimera_client import AsyncClient, ChimeraError, Operation, Outcome
-from chimera_client.shapes import Book, Feed, Json, Leg, Search
+from chimera_client.shapes import Book, Feed, Json, Leg, PoolCounts, Search
 
 PARTITION = "hotel+rail"
 POLL_S = 0.2
@@ -62,7 +62,7 @@ class Checkout:
         page = await self.send(search)
         if page["status"] != "ok":
             return answer(page)
-        free = {pool["pool"]: pool["free"] for pool in page["pools"] if pool["free"]}
+        free = {pool["pool"]: count for pool in page["pools"] if (count := bookable(pool))}
         return web.json_response({"free": free, "next": page.get("next")})
 
     async def hold(self, request: web.Request) -> web.Response:
@@ -104,7 +104,16 @@ class Checkout:
         held = json.loads(row[1]) if row[1] else await self.send(json.loads(row[0]) | {"give_up": True})
         if held["status"] != "committed":
             return answer({"status": "committed"} if held["status"] == "refused" else {"status": "pending"})
-        return await self.write({"op": "cancel", "key": f"undo/{key}", "partition": PARTITION, "booking": ORDER + key})
+        # A refusal is final for its key, but the supplier may have waived its deadline or lifted its mark since.
+        undo, refusals = f"undo/{key}", 0
+        while self.was_refused(undo):
+            refusals += 1
+            undo = f"u{refusals}/{key}"
+        return await self.write({"op": "cancel", "key": undo, "partition": PARTITION, "booking": ORDER + key})
+
+    def was_refused(self, key: str) -> bool:
+        row = self.database.execute("SELECT outcome FROM writes WHERE key = ? AND outcome NOTNULL", [key]).fetchone()
+        return row is not None and json.loads(row[0])["status"] == "refused"
 
     async def order(self, request: web.Request) -> web.Response:
         key = ORDER + request.match_info["key"]
@@ -193,6 +202,11 @@ class Checkout:
                 self.database.execute("DELETE FROM orders")
             else:
                 log.error("changes of orders on retired pools were pruned unread, so those keep their last known state")
+
+
+def bookable(pool: PoolCounts) -> int:
+    """An order can take a shared pool's units from the ledger's other partitions too."""
+    return pool["free"] + (sum(pool.get("elsewhere", {}).values()) if pool.get("shared") else 0)
 
 
 def answer(outcome: Outcome) -> web.Response:

@@ -6,6 +6,7 @@ import runpy
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -84,3 +85,21 @@ def test_an_order_that_the_feed_lacks_outlasts_pruning_but_no_recovery(cause: Js
     shop.database.execute("INSERT INTO orders VALUES ('order/0', 'booked', '[]')")
     asyncio.run(reconcile_twice(shop, client))
     assert shop.database.execute("SELECT key FROM orders").fetchall() == kept
+
+
+def test_offers_count_the_units_that_an_order_could_pull() -> None:
+    pool = {"free": 1, "elsewhere": {"hotel": 8}}
+    pools = [{"pool": "shared", "shared": True, **pool}, {"pool": "allotted", **pool}]
+    shop = checkout(Scripted(lambda _: {"status": "ok", "pools": pools}))
+    offers = asyncio.run(shop.offers(SimpleNamespace(query={})))
+    assert json.loads(offers.text)["free"] == {"shared": 9, "allotted": 1}
+
+
+def test_a_cancel_gets_a_new_key_only_after_a_refusal() -> None:
+    statuses = iter(["refused", "pending", "committed"])
+    client = Scripted(lambda _: {"status": next(statuses), "reason": "cancel_until_ms"})
+    shop = checkout(client)
+    shop.database.execute("INSERT INTO writes VALUES ('order/a', '{}', ?)", [json.dumps({"status": "committed"})])
+    request = SimpleNamespace(match_info={"key": "a"})
+    assert [asyncio.run(shop.cancel(request)).status for _ in range(4)] == [409, 202, 200, 200]
+    assert [op["key"] for op in client.sent] == ["undo/a", "u1/a", "u1/a"]

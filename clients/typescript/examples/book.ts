@@ -15,17 +15,24 @@ const joined = join(dirname(localnet.genesis), "charters.json");
 const charters = existsSync(joined) ? JSON.parse(readFileSync(joined, "utf8")) : [];
 const gateways: string[] = localnet.gateways.map((gateway: { url: string }) => gateway.url);
 
+function operatorOf(ledger: string): Client {
+  // Where there are several marketplaces, each operator has its own gateway.
+  const own = localnet.operator_gateways?.[ledger];
+  const token = localnet.operator_tokens[ledger];
+  return new Client({ genesis, charters, gateways: own ? [own.url] : gateways, token });
+}
+
 const carrier = process.argv[3] ?? "rail";
 const [key, partition] = [randomUUID(), [carrier, "hotel"].sort().join("+")];
 const legs: Leg[] = [];
 for (const [ledger, pool] of Object.entries({ [carrier]: `Wien-Graz/${key}`, hotel: `Graz/Double/${key}` })) {
-  const operator = new Client({ genesis, charters, gateways, token: localnet.operator_tokens[ledger] });
+  const operator = operatorOf(ledger);
   await operator.send({ op: "stock", key, ledger, pool, units: "0-9", partition });
   legs.push({ ledger, pools: [pool], count: 1 });
 }
 
 // The hotel sells this room only on its own terms. Its pricing service signs an offer, and the marketplace attaches that.
-const hotel = new Client({ genesis, charters, gateways, token: localnet.operator_tokens.hotel });
+const hotel = operatorOf("hotel");
 const signer = new OfferSigner(hotel.verifier, randomBytes(32).toString("hex"));
 const option = { ledger: "hotel", pools: [`Graz/Double/${key}`], count: 1 };
 const rules = { offer_keys: [signer.identity] };
@@ -67,7 +74,7 @@ if (longer.status !== "committed") throw new Error(`not extended: ${JSON.stringi
 await client.send({ op: "confirm", key: `pay-${key}`, partition, booking: change });
 
 // The carrier moves its own leg to seat 9.
-const amended = await new Client({ genesis, charters, gateways, token: localnet.operator_tokens[carrier] }).send({
+const amended = await operatorOf(carrier).send({
   op: "amend",
   key: `reseat-${key}`,
   ledger: carrier,

@@ -16,8 +16,13 @@ async fn main() -> anyhow::Result<()> {
         chimera_localnet::Manifest::read(std::env::args().nth(1).context("give a localnet's DIR")?.as_ref())?;
     let network =
         Network::new(serde_json::from_slice(&std::fs::read(&localnet.genesis)?)?).map_err(anyhow::Error::msg)?;
-    let gateways = localnet.gateways.iter().map(|gateway| gateway.url.clone()).collect();
-    let client = Client::new(Config::new(network, gateways, localnet.token))?;
+    let gateways: Vec<_> = localnet.gateways.iter().map(|gateway| gateway.url.clone()).collect();
+    let client = Client::new(Config::new(network.clone(), gateways.clone(), localnet.token.clone()))?;
+    let operator_of = |ledger: &str| {
+        // Where there are several marketplaces, each operator has its own gateway.
+        let urls = localnet.operator_gateways.get(ledger).map_or(gateways.clone(), |own| vec![own.url.clone()]);
+        Client::new(Config::new(network.clone(), urls, localnet.operator_tokens[ledger].clone()))
+    };
 
     let (key, partition) = (format!("order-{:08x}", fastrand::u32(..)), String::from("hotel+rail"));
     let mut legs = Vec::new();
@@ -30,7 +35,7 @@ async fn main() -> anyhow::Result<()> {
             units: "0-9".into(),
             partition: partition.clone(),
         };
-        client.with_token(&localnet.operator_tokens[ledger])?.send(Operation::Stock(stock)).await?;
+        operator_of(ledger)?.send(Operation::Stock(stock)).await?;
         legs.push(Leg { ledger: ledger.into(), pools: vec![pool], count: Some(1), ..Leg::default() });
     }
 
@@ -87,7 +92,7 @@ async fn main() -> anyhow::Result<()> {
         reason: "broken seat".into(),
         ..AmendLeg::default()
     };
-    let amended = client.with_token(&localnet.operator_tokens["rail"])?.send(Operation::Amend(amend)).await?;
+    let amended = operator_of("rail")?.send(Operation::Amend(amend)).await?;
     ensure!(amended.status == Status::Committed, "not reseated: {amended:?}");
 
     let cancelled = client
