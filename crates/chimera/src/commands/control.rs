@@ -11,8 +11,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ListBookings, NamedRules, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run, Search, SetRules,
-    Status, UnitList, Units, nfc,
+    Close, ListBookings, NamedRules, OpKind, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run, Search,
+    SetRules, Status, UnitList, Units, nfc,
 };
 use chimera_types::{Hash, Identity};
 use clap::builder::NonEmptyStringValueParser;
@@ -115,6 +115,12 @@ impl Selected {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// A pattern that matches nothing is probably mistyped. Only `retire` leaves its own pattern with no match.
+    pub fn ensure_any(&self) -> Result<&Selected> {
+        ensure!(!self.pools.is_empty(), Undone::Refused(format!("no pool of {} matches", self.ledger)));
+        Ok(self)
+    }
+
     /// For what the ledger doesn't judge as a whole: a dry run, or several operations.
     pub async fn ensure_known(&self) -> Result<()> {
         let listed = if self.is_listed { &self.pools[..] } else { &[] };
@@ -201,7 +207,7 @@ pub async fn close(CloseArgs { list, columns, units, selection }: CloseArgs, clo
         return close_listed(&columns.read(&list)?, &selection.by, done, kind).await;
     }
     let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
-    selection.resolve(false).await?.apply(done, operation).await
+    selection.resolve(false).await?.ensure_any()?.apply(done, operation).await
 }
 
 /// The fewest operations' worth, since a pool's closures may be too scattered halfway through them. None is a whole pool,
@@ -332,7 +338,7 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
     let operation = |key, ledger, pools| {
         Operation::SetRules(SetRules { key, ledger, pools, rules: rules.clone(), merge, create: false })
     };
-    selection.resolve(false).await?.apply("Set the rules of", operation).await
+    selection.resolve(false).await?.ensure_any()?.apply("Set the rules of", operation).await
 }
 
 #[derive(clap::Args)]
@@ -370,7 +376,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
     }
     // The bookings on a retired pool stand until they are revoked.
     let mut selected = selection.resolve(true).await?;
-    ensure!(!selected.pools.is_empty(), Undone::Refused(format!("no pool of {} matches", selected.ledger)));
+    selected.ensure_any()?;
     selected.ensure_known().await?;
     if selected.dry_run {
         let Selected { connection, ledger, pools, json, .. } = selected;
@@ -394,6 +400,8 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
     if !keep_open {
         // Nothing is closed for a revocation that would be turned away.
         revoke(selected.keys.key.clone(), selected.ledger.clone(), vec!["any".into()]).validate()?;
+        let may_revoke = selected.connection.limits(&selected.ledger).await?.allow(OpKind::Revoke);
+        ensure!(may_revoke, "this token is limited, and may not revoke; this run changed nothing");
         selected
             .in_chunks("Closed", |key, ledger, pools| {
                 Operation::Close(Close { key, ledger, pools, units: units.clone() })

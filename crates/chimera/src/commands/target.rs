@@ -184,6 +184,18 @@ pub struct Connection {
     operators: BTreeMap<String, Client>,
 }
 
+#[derive(serde::Deserialize)]
+pub struct TokenLimits {
+    writes: Option<Vec<chimera_ops::OpKind>>,
+    pub prefix: Option<String>,
+}
+
+impl TokenLimits {
+    pub fn allow(&self, kind: chimera_ops::OpKind) -> bool {
+        self.writes.as_ref().is_none_or(|writes| writes.contains(&kind))
+    }
+}
+
 impl Connection {
     /// Operators use their own gateways, if `localnet` has such.
     fn new(
@@ -290,6 +302,11 @@ impl Connection {
     pub async fn status_at(&self, client: &Client, is_needed: impl Fn(&str) -> bool) -> Result<Status> {
         let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
         self.await_reports(is_needed, ask).await
+    }
+
+    /// What the token of this ledger's operator is limited to.
+    pub async fn limits(&self, ledger: &str) -> Result<TokenLimits> {
+        Ok(patiently(self.patience(), || self.operator(ledger).get("/v1/me")).await?)
     }
 
     async fn await_reports<F: Future<Output = Result<Status>>>(

@@ -159,4 +159,6 @@ fn a_token_with_a_prefix_runs_commands_on_its_own_pools() {
     site.run("hotel", "withdraw --ledger hotel --partition hotel night/0").ok();
     write_nights(&site, 3);
     site.run("house", "stock import nights.csv").fails_with("1 row failed");
+    site.write("annex.csv", "ledger,pool,units,partition\nhotel,night/1,10-19,hotel");
+    assert!(site.run("house", "stock import annex.csv").ok().out.contains("1 loaded"));
 }

@@ -49,6 +49,30 @@ fn a_read_of_a_pool_that_does_not_exist_exits_with_3() {
 }
 
 #[test]
+fn a_pattern_that_matches_nothing_exits_with_3() {
+    let site = Site::up(&["a"]);
+    for command in ["close --prefix", "reopen --containing", "rules --stop-sell --prefix", "close --dry-run --prefix"] {
+        site.run("hotel", &format!("{command} Home --ledger hotel")).exits(3);
+    }
+}
+
+#[test]
+fn nothing_is_closed_for_what_the_token_may_not_go_on_to_do() {
+    let site = Site::up(&["a"]);
+    site.run("account", "book hotel:home").ok();
+    let amend = "amend --to room";
+    for (limit, command) in
+        [("--prefix home", "amend --to home"), ("--writes close", amend), ("--writes close", "revoke")]
+    {
+        let token = site.local(&format!("token add --file tokens.toml --operator hotel {limit}")).ok().out;
+        site.write("../house.token", token);
+        crate::common::eventually("the token to count", || (site.run("house", "status").code == 0).then_some(()));
+        site.run("house", &format!("{command} --ledger hotel --reason leak home")).fails_with("changed nothing");
+        site.run("account", "book hotel:home").ok();
+    }
+}
+
+#[test]
 fn a_dark_ledger_hides_only_what_needs_it() {
     let mut site = Site::generate_with(&[("h", 1, 0), ("r", 0, 1)]);
     site.first_start();

@@ -186,6 +186,13 @@ struct Me {
     books: bool,
     /// The ledgers for whose operators it acts.
     operates: Vec<String>,
+    /// The only writes that it may send, if it is limited to some.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    writes: Option<Vec<chimera_ops::OpKind>>,
+    /// What the pools of all its operations must begin with, if it is limited to some.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prefix: Option<String>,
 }
 
 /// What the caller's token may do here.
@@ -195,7 +202,14 @@ struct Me {
 ))]
 async fn get_me(State(api): State<Arc<Api>>, Caller { roles, .. }: Caller) -> Json<Me> {
     let operates = roles.operator_of.iter().map(|&ledger| api.shared.network().ledger(ledger).name.clone());
-    Json(Me { account: api.shared.authority.account.clone(), books: roles.account, operates: operates.collect() })
+    let (writes, prefix) = roles.limits.as_ref().map(|to| (to.writes.clone(), to.prefix.clone())).unwrap_or_default();
+    Json(Me {
+        account: api.shared.authority.account.clone(),
+        books: roles.account,
+        operates: operates.collect(),
+        writes,
+        prefix,
+    })
 }
 
 /// Whether the process is alive.

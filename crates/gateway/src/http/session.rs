@@ -72,6 +72,9 @@ impl Session {
         if letter.label.class == Class::Read && letter.label.line < self.revoked_before {
             letter.answer = Answer::error(None, unauthorized("the token was revoked while this read waited"));
         }
+        if let (Some(limits), Answer::Ready(outcome)) = (&self.caller.roles.limits, &mut letter.answer) {
+            limits.narrow(outcome);
+        }
         self.renderer.write(letter, network, now, json)
     }
 

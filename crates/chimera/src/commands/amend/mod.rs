@@ -9,13 +9,14 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::{
-    AmendLeg, BookingState, Close, Destination, Hold, ListBookings, Listed, Operation, Outcome, Status, UnitList, Units,
+    AmendLeg, BookingState, Close, Destination, Hold, ListBookings, Listed, OpKind, Operation, Outcome, Status,
+    UnitList, Units,
 };
 use serde_json::json;
 
 use self::ways::Ways;
 use super::control::{Selected, Selection};
-use super::ending::{TurnedAway, Undone, is_pending};
+use super::ending::{TurnedAway, is_pending};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
 use super::{bulk, catalog, manifest};
 use crate::progress;
@@ -108,6 +109,10 @@ async fn amend_all(
     let wanted = units.as_ref().map_or(Ok(Units::every()), UnitList::parse)?;
     check(&selected, &blank, &ways, keep_open).await?;
     if !(ways.to.is_empty() || keep_open || *dry_run) {
+        let limits = connection.limits(ledger).await?;
+        // An amendment names a booking, which a token with a prefix may not.
+        let may_amend = limits.allow(OpKind::Amend) && limits.prefix.is_none();
+        ensure!(may_amend, "this token is limited, and may not amend; this run changed nothing");
         let close = |key, ledger, pools| Operation::Close(Close { key, ledger, pools, units: units.clone() });
         selected.in_chunks("Closed", close).await?;
     }
@@ -158,7 +163,7 @@ async fn amend_all(
 /// Nothing is closed for amendments that would be turned away, or for a mistyped `--to`.
 async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bool) -> Result<()> {
     let Selected { connection, ledger, pools, .. } = selected;
-    ensure!(!pools.is_empty(), Undone::Refused(format!("no pool of {ledger} matches")));
+    selected.ensure_any()?;
     let (any, hold) =
         (|| "any".into(), Hold { leg: 0, ledger: ledger.clone(), pool: pools[0].clone(), units: vec![0] });
     let to = ways.of(&[hold], |_| true).map_err(anyhow::Error::msg)?;
