@@ -12,13 +12,13 @@
  *   unreported?: string[], troubles: {kind: string}[]}} Status
  * @typedef {{pool: string, free: number, booked: number, pending: number, closed?: number,
  *   elsewhere?: Record<string, number>}} Pool
- * @typedef {{books: boolean, operates: string[]}} Me
+ * @typedef {{books: boolean, operates: string[], prefix?: string}} Me
  * @typedef {{block: string, operation: string, author: {account?: string},
  *   proof: {header: {draft: {height: number}}, quorums: {signature: string}[]}}} Certificate
  * @typedef {{ledger: string, pool: string, units: number[]}} Hold
- * @typedef {{state: string, holds: Hold[], expires_ms?: number, on_revoke?: string,
+ * @typedef {{state: string, holds: Hold[], expires_ms?: number, cancel_until_ms?: number, on_revoke?: string,
  *   legs?: {leg: number, mark?: string, terms?: string}[]}} BookingState
- * @typedef {{account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
+ * @typedef {{partition?: string, account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
  *   revoked_by?: string, reason?: string, replaced_by?: string,
  *   extended_to_ms?: number, amended?: {ledger: string, leg: number, mark?: string}}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
@@ -169,3 +169,10 @@ export function freshKey() {
 /** @type {(partitions: Partition[], ledger: string) => string[]} */
 export const partitionsOf = (partitions, ledger) =>
   partitions.filter(({ sides }) => sides.some((side) => side.ledger === ledger)).map(({ name }) => name);
+
+/**
+ * A pool's free units outside these partitions, by the answer of one of them.
+ * @type {(pool: Pool | undefined, shown: string[]) => number}
+ */
+export const freeBeyond = (pool, shown) =>
+  Object.entries(pool?.elsewhere ?? {}).reduce((sum, [name, free]) => sum + (shown.includes(name) ? 0 : free), 0);

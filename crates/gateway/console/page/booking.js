@@ -1,7 +1,7 @@
 // The form that books a bundle, and its outcome.
 
 /** @import {Api, Outcome, Status} from "./api.js" */
-import { canNeverAct, freshKey } from "./api.js";
+import { canNeverAct, freeBeyond, freshKey } from "./api.js";
 import { certificateView } from "./certificate.js";
 import { badge, element, figure, find, muted, offer, show, table } from "./dom.js";
 import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge, visible } from "./words.js";
@@ -10,6 +10,7 @@ import { explainError, explainRefusal, holdsTable, NO_ANSWER, stands, stateBadge
 /** @typedef {{key: string, legs: Leg[], cancelKey?: string}} Order One with a `cancelKey` is being given up. */
 
 const LEGS_MAX = 8;
+const UNITS_MAX = 16;
 const REPEAT =
   "It may still take effect, and this page keeps looking. Press Book to send it again, or Give up to cancel it.";
 const GIVE_UP_AGAIN = "It is not known to be cancelled. Press Give up again to learn the outcome.";
@@ -26,6 +27,9 @@ const fieldsOf = (row) => ({
 /** @type {(order: Order) => string} */
 const partitionOf = ({ legs }) => [...new Set(legs.map(({ ledger }) => ledger))].sort().join("+");
 
+/** @type {(a: string[], b: string[]) => boolean} */
+const isSame = (a, b) => a[0]?.normalize() === b[0]?.normalize();
+
 export class Booking {
   #api;
   #status;
@@ -41,6 +45,9 @@ export class Booking {
   #undecided;
   /** The last key that this page made up. Nobody has used that before. */
   #freshKey = "";
+  /** The outcome card's look-ups, and the last that it shows, so that a late answer to an earlier one is dropped. */
+  #lookups = 0;
+  #followed = 0;
 
   /**
    * @param {Api} api
@@ -74,12 +81,27 @@ export class Booking {
     this.#status = status;
     for (const row of this.#legs.children) offer(fieldsOf(row).ledger, this.#ledgers);
     const order = this.#undecided;
-    if (!order || order.cancelKey || this.#fields.disabled) return;
+    if (!order) return this.#follow();
+    if (order.cancelKey || this.#fields.disabled) return;
     const { state = "pending" } = (await this.#api.booking(partitionOf(order), order.key)) ?? {};
     if (state === "pending" || order !== this.#undecided || this.#fields.disabled) return;
     // Only a booking that has been ordered is sent again unasked, to get its certificate.
     if (state === "unknown") showPending(`The ledgers answer, and this booking has not reached them. ${REPEAT}`);
     else await this.#book();
+  }
+
+  /** Keeps the booking on the outcome card up to date, since it can be amended, revoked or cancelled. */
+  async #follow() {
+    const details = document.querySelector("#outcome [data-booking]");
+    if (!(details instanceof HTMLElement)) return;
+    const { partition = "", booking = "" } = details.dataset;
+    const lookup = ++this.#lookups;
+    const now = await this.#api.booking(partition, booking);
+    if (!now || !details.isConnected || lookup < this.#followed) return;
+    this.#followed = lookup;
+    const shown = find("#outcome .badge", HTMLElement);
+    if (now.state !== "booked" || shown.textContent !== "committed") shown.replaceWith(stateBadge(now.state));
+    show("#outcome [data-booking]", ...(stands(now.state) ? [holdsTable(now.holds)] : []));
   }
 
   /**
@@ -148,15 +170,32 @@ export class Booking {
     }));
   }
 
-  /** Shows whether each leg could be booked, and takes nothing. */
+  /** Says what the form lacks, if anything. */
+  #isComplete() {
+    if (this.#legs.children.length > 0) return find("#booking", HTMLFormElement).reportValidity();
+    show("#outcome", element("p", "problem", "A booking needs at least one leg."));
+    return false;
+  }
+
+  /** Shows whether each leg could be booked beside the others, and takes nothing. */
   async #judge() {
-    const options = this.#entered;
+    if (!this.#isComplete()) return;
+    const legs = this.#entered;
+    // The node judges each option by itself, so each asks for all that the bundle needs of its pool.
+    const needs = legs.map(({ ledger, pools }) =>
+      legs.reduce((sum, leg) => sum + (leg.ledger === ledger && isSame(leg.pools, pools) ? leg.count : 0), 0),
+    );
+    const options = legs.map((leg, at) => ({ ...leg, count: Math.min(needs[at] ?? 0, UNITS_MAX) }));
     this.#fields.disabled = true;
     const query = { options, partition: partitionOf({ key: "", legs: options }) };
     const answer = await this.#api.read("check", query).catch(() => undefined);
     this.#fields.disabled = false;
     if (!answer?.options) return show("#outcome", element("p", "problem", answer ? explainError(answer) : NO_ANSWER));
-    const rows = answer.options.map(({ reason, free }, at) => [
+    const judged = answer.options.map(({ reason, free }, at) => ({
+      reason: reason ?? (free < (needs[at] ?? 0) ? "sold_out" : undefined),
+      free,
+    }));
+    const rows = judged.map(({ reason, free }, at) => [
       visible(options[at]?.pools[0] ?? ""),
       figure(free),
       reason === "busy" ? "Not known yet" : reason ? `No: ${explainRefusal({ status: "refused", reason })}.` : "Yes",
@@ -167,6 +206,7 @@ export class Booking {
   /** The key changes only after a final outcome, and a commit empties the form, so pressing again can't book twice. */
   async #book() {
     const [earlier, start] = [this.#undecided, performance.now()];
+    if (!earlier && !this.#isComplete()) return;
     const order = earlier ?? { key: this.#key.value, legs: this.#entered };
     // Once it is sent, the form would stay locked for as long as the partition is out of reach.
     const partition = this.#status.partitions.find(({ name }) => name === partitionOf(order));
@@ -218,11 +258,15 @@ export class Booking {
       } else if (ending?.status === "refused") {
         const why = `This booking had gone through, and it was not cancelled: ${explainRefusal(ending)}.`;
         await this.#conclude({ key, legs }, booking, performance.now() - start, element("p", "problem", why));
+      } else if (ending?.error?.code === "unauthorized") {
+        const why = "This booking had gone through, and this token may not cancel it.";
+        await this.#conclude({ key, legs }, booking, performance.now() - start, element("p", "problem", why));
       } else if (canNeverAct(booking.outcome, false)) {
         showNotBooked(explainError(booking.outcome));
         this.#await(undefined);
       } else {
-        showPending(GIVE_UP_AGAIN);
+        const last = ending ?? booking.outcome;
+        showPending(last.error ? `${explainError(last)} ${GIVE_UP_AGAIN}` : GIVE_UP_AGAIN);
       }
     } finally {
       this.#fields.disabled = false;
@@ -243,7 +287,9 @@ export class Booking {
       element("code", "", visible(key)),
       muted(`in ${figure(waitMs)} ms`),
     );
-    show("#outcome", heading, ...(note ? [note] : []), ...details, ...proof);
+    const body = element("div", "", ...details);
+    if (!outcome.reason) Object.assign(body.dataset, { partition: outcome.partition, booking: key });
+    show("#outcome", heading, ...(note ? [note] : []), body, ...proof);
     this.#fill(outcome.reason ? { legs } : {});
     this.#await(undefined);
     this.#booked();
@@ -268,15 +314,19 @@ export class Booking {
     if (!leg) return [element("p", "", `Nothing was booked: ${explainRefusal(outcome)}.`)];
     const { ledger, pools, count } = leg;
     const wanted = `The bundle needs ${count} of ${ledger}'s ${visible(pools[0] ?? "")} in ${outcome.partition}`;
-    const rows = (await this.#api.fullest(this.#status.partitions, ledger, pools)).map(async (partition) => {
+    const shown = await this.#api.fullest(this.#status.partitions, ledger, pools);
+    let beyond = 0;
+    const reads = shown.map(async (partition) => {
       const found = await this.#api.read("search", { ledger, partition, pools }).catch(() => undefined);
+      if (partition === ledger) beyond = freeBeyond(found?.pools?.[0], shown);
       const { free = 0, closed = 0 } = found?.pools?.[0] ?? {};
       return [
         partition,
         found?.pools ? `${figure(free)}${closed > 0 ? `, and ${figure(closed)} closed` : ""}` : "unknown",
       ];
     });
-    const left = table(["Partition", "Free now"], await Promise.all(rows));
+    const rows = await Promise.all(reads);
+    const left = table(["Partition", "Free now"], beyond > 0 ? [...rows, ["the others", figure(beyond)]] : rows);
     return [element("p", "", `Nothing was booked. ${wanted}, and ${explainRefusal(outcome)}.`), left];
   }
 }

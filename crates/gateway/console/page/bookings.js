@@ -10,10 +10,15 @@ const PAGE_CHANGES = 1_024;
 const PAGE_WAIT_MS = 1_000;
 /** A feed with more news than this is read on from its end. */
 const PAGES_MAX = 4;
-const REVOKED_BY_LEG = "If a supplier revokes one of its legs, the others stand.";
+const REVOKED_BY_LEG = "If a supplier revokes one of its legs, the others stand. Only those that stand are shown.";
+/** For so many bookings the page remembers why they lost units. */
+const LOSSES_MAX = 4_096;
 
 /** @typedef {{cursor?: string, hasGaps: boolean, latest: Map<string, Change>}} Feed */
-/** @typedef {{key?: string, isOpen?: boolean, note?: string}} Cancel It keeps its key until it has an outcome. */
+/**
+ * @typedef {{key?: string, isOpen?: boolean, note?: string, refusedOn?: string}} Cancel
+ * It keeps its key until it has an outcome. A refusal is shown while the booking has the terms that it was refused on.
+ */
 
 export class Bookings {
   #api;
@@ -33,17 +38,25 @@ export class Bookings {
   /** Counts the look-ups, so that a late answer to an earlier one is dropped. */
   #lookups = 0;
   #open = 0;
+  /** Why this token sees no bookings at this node, if so. */
+  #obstacle = "";
+  /** @type {Map<string, string[]>} By partition and booking. Only the feed tells why a leg has gone. */
+  #losses = new Map();
 
   /**
    * @param {Api} api
    * @param {Me} me
+   * @param {boolean} isGateway
    */
-  constructor(api, me) {
+  constructor(api, me, isGateway) {
     this.#api = api;
-    this.#ledger = me.books ? undefined : me.operates[0];
+    const isAccount = me.books && isGateway;
+    this.#ledger = isAccount ? undefined : me.operates[0];
+    if (me.prefix !== undefined) this.#obstacle = "A token that is limited to some pools can't list or find bookings.";
+    else if (!isAccount && !this.#ledger) this.#obstacle = "A marketplace's bookings are shown at its own gateways.";
     show("#found");
     const form = find("#find-booking", HTMLFormElement);
-    form.hidden = !me.books;
+    form.hidden = !isAccount || Boolean(this.#obstacle);
     form.onsubmit = (event) => {
       event.preventDefault();
       void this.#find(this.#key.value);
@@ -51,6 +64,7 @@ export class Bookings {
   }
 
   async refresh() {
+    if (this.#obstacle) return show("#bookings", element("p", "muted", this.#obstacle));
     await Promise.all([this.#list(), this.#shown && this.#open === 0 && this.#lookUp()]);
   }
 
@@ -68,10 +82,15 @@ export class Bookings {
       const isPruned = page.error?.code === "cursor_pruned";
       if (page.error && !isPruned) return [element("p", "problem", explainError(page))];
       for (const change of page.changes ?? []) {
-        const id = JSON.stringify([change.account, change.booking]);
+        const id = JSON.stringify([change.partition, change.account, change.booking]);
         feed.latest.delete(id);
         feed.latest.set(id, change);
+        if (change.released) {
+          const booking = JSON.stringify([change.partition, change.booking]);
+          this.#losses.set(booking, [...(this.#losses.get(booking) ?? []), explainChange(change)].slice(-LISTED_MAX));
+        }
       }
+      this.#losses = new Map([...this.#losses].slice(-LOSSES_MAX));
       feed.latest = new Map([...feed.latest].slice(-LISTED_MAX));
       feed.cursor = page.next;
       // What is skipped may have changed the bookings so far, so they are dropped.
@@ -121,9 +140,11 @@ export class Bookings {
     const { bookings = [], status, error } = answer;
     const found = bookings.flatMap((booking) => this.#booking(booking.partition, key, booking));
     // Once a booking has ended, its state says more than the answer to a cancel does.
-    const answers = [...this.#cancels].flatMap(([id, { note }]) => {
+    const answers = [...this.#cancels].flatMap(([id, { note, refusedOn }]) => {
       const [partition, booking] = JSON.parse(id);
-      const { state = "pending" } = bookings.find((one) => one.partition === partition) ?? {};
+      const now = bookings.find((one) => one.partition === partition);
+      if (now && stands(now.state) && refusedOn && refusedOn !== termsOf(now)) return [];
+      const { state = "pending" } = now ?? {};
       return note && booking === key && (stands(state) || state === "pending") ? [element("p", "problem", note)] : [];
     });
     const failure = error ? explainError(answer) : "There is no answer from this node.";
@@ -146,6 +167,8 @@ export class Bookings {
     cancel.disabled = Boolean(this.#cancelOf(partition, key).isOpen);
     cancel.onclick = () => this.#cancel(partition, key);
     const notes = on_revoke === "leg" && state === "booked" ? [element("p", "muted", REVOKED_BY_LEG)] : [];
+    const losses = this.#losses.get(JSON.stringify([partition, key]));
+    if (losses) notes.push(element("p", "problem", `It has changed since it was made${losses.join("")}.`));
     for (const { leg, mark, terms } of legs) {
       if (mark) notes.push(element("p", "muted", `Leg ${leg} is marked “${mark}”.`));
       if (terms) notes.push(element("p", "muted", `Leg ${leg} was offered on the terms ${terms.slice(0, 16)}…`));
@@ -167,13 +190,18 @@ export class Bookings {
       this.#draw();
     };
     const { key = freshKey() } = this.#cancelOf(partition, booking);
+    const terms = termsOf(this.#answer?.bookings?.find((one) => one.partition === partition));
     keep({ key, isOpen: true });
     const { outcome } = await this.#api.write({ op: "cancel", key, partition, booking });
+    const refusedOn = outcome.status === "refused" ? terms : undefined;
     // The same key would get the same refusal for good.
-    keep({ key: outcome.certificate ? undefined : key, note: explainCancel(outcome) });
+    keep({ key: outcome.certificate ? undefined : key, note: explainCancel(outcome), refusedOn });
     if (outcome.status === "committed") await Promise.all([this.#lookUp(), this.#list()]);
   }
 }
+
+/** @type {(booking?: BookingState) => string} */
+const termsOf = (booking) => JSON.stringify([booking?.cancel_until_ms, booking?.legs]);
 
 /** @type {(answer: Outcome) => HTMLElement[]} */
 const silence = ({ passed_over = [] }) =>

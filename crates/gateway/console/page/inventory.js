@@ -1,6 +1,7 @@
 // Shows a page of one ledger's pools, with their units in each of its partitions.
 
-/** @import {Api, Outcome, Status} from "./api.js" */
+/** @import {Api, Me, Outcome, Status} from "./api.js" */
+import { freeBeyond, partitionsOf } from "./api.js";
 import { element, figure, find, muted, offer, show, table } from "./dom.js";
 import { explainError, NO_ANSWER, visible } from "./words.js";
 
@@ -29,6 +30,8 @@ const fold = (text) =>
 export class Inventory {
   #api;
   #pick;
+  /** All the pools that the token may see begin with this. */
+  #scope;
   #ledger = find("#inventory-ledger", HTMLSelectElement);
   #words = find("#inventory-words", HTMLInputElement);
   #back = find("#inventory-back", HTMLButtonElement);
@@ -47,10 +50,11 @@ export class Inventory {
 
   /**
    * @param {Api} api
-   * @param {string | undefined} own The ledger to show first.
+   * @param {Me} me
    * @param {(ledger: string, pool: string) => void} pick
    */
-  constructor(api, own, pick) {
+  constructor(api, { operates: [own], prefix = "" }, pick) {
+    this.#scope = prefix;
     this.#ledger.replaceChildren(...(own ? [new Option(own, own)] : []));
     this.#api = api;
     this.#pick = pick;
@@ -99,7 +103,16 @@ export class Inventory {
       partitions.map((partition) => this.#api.read("search", { ledger, partition, pools })),
     );
     const rows = pools.map((pool) => [this.#name(ledger, pool), ...found.map((one) => units(one, pool))]);
-    return table(["Pool: free / all units in", ...partitions], rows);
+    const headings = ["Pool: free / all units in", ...partitions];
+    const hidden = partitionsOf(this.#partitions, ledger).length - partitions.length;
+    if (hidden <= 0) return table(headings, rows);
+    const counts = new Map(found[0]?.pools?.map((pool) => [pool.pool, freeBeyond(pool, partitions)]));
+    if ([...counts.values()].some((free) => free > 0)) {
+      headings.push("the others");
+      for (const [at, pool] of pools.entries()) rows[at]?.push(muted(`${figure(counts.get(pool) ?? 0)} free`));
+    }
+    const note = `Partitions without a column: ${figure(hidden)}. Only their free units are counted.`;
+    return element("div", "", table(headings, rows), element("p", "muted", note));
   }
 
   /**
@@ -109,8 +122,9 @@ export class Inventory {
    * @type {(ledger: string, choice: number) => Promise<string[] | Outcome>}
    */
   async #scan(ledger, choice) {
-    const text = this.#words.value.trim().normalize();
-    const words = fold(text).split(/\s+/);
+    const [typed, scope] = [this.#words.value.trim().normalize(), this.#scope];
+    const text = typed.startsWith(scope) ? typed : scope + typed;
+    const words = fold(typed).split(/\s+/);
     /** @type {(pool: string) => boolean} */
     const isOtherMatch = (pool) => !pool.startsWith(text) && words.every((word) => fold(pool).includes(word));
     /** @type {string[]} */
@@ -123,7 +137,7 @@ export class Inventory {
       const limit = prefix === text ? PAGE_POOLS : SCAN_POOLS;
       const page = await this.#api.read("search", { ledger, partition: ledger, prefix, cursor, limit });
       if (!page.pools || choice !== this.#choice) return page;
-      const others = prefix === "" ? undefined : { prefix: "", skip: 0 };
+      const others = prefix === scope ? undefined : { prefix: scope, skip: 0 };
       position = page.next === undefined ? others : { prefix, cursor: page.next, skip: 0 };
       for (const [at, { pool }] of page.pools.entries()) {
         if (at < skip || !(prefix === text || isOtherMatch(pool))) continue;

@@ -48,11 +48,11 @@ signIn.onsubmit = async (event) => {
  */
 function arrange(api, me, status) {
   const isGateway = status.role === "gateway";
-  const bookings = me.books || me.operates.length > 0 ? new Bookings(api, me) : undefined;
+  const bookings = me.books || me.operates.length > 0 ? new Bookings(api, me, isGateway) : undefined;
   const booking = isGateway && me.books ? new Booking(api, status, () => void bookings?.refresh()) : undefined;
   const tools = isGateway && me.operates.length > 0 ? new Tools(api, me) : undefined;
   const statement = isGateway && bookings ? new Statement(api, me) : undefined;
-  const inventory = new Inventory(api, me.operates[0], (ledger, pool) => (booking ?? tools)?.pick(ledger, pool));
+  const inventory = new Inventory(api, me, (ledger, pool) => (booking ?? tools)?.pick(ledger, pool));
   for (const [name, panel] of Object.entries({ bookings, booking, tools, statement }))
     find(`#${name}-card`, HTMLElement).hidden = !panel;
   return [inventory, bookings, booking, tools, statement].filter((panel) => panel !== undefined);

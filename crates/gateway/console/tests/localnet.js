@@ -12,7 +12,7 @@ import { chromium } from "playwright-core";
 const START_WAIT_MS_MAX = 120_000;
 const BINARY = process.env.CHIMERA ?? "chimera";
 
-/** @typedef {{genesis: string, token: string, operator_tokens: Record<string, string>, gateways: {name: string, url: string}[]}} Manifest */
+/** @typedef {{genesis: string, token: string, operator_tokens: Record<string, string>, gateways: {name: string, url: string}[], validators: {url: string}[]}} Manifest */
 
 /** @param {string[]} args */
 export const chimera = (...args) => promisify(execFile)(BINARY, args);

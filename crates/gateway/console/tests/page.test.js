@@ -18,6 +18,8 @@ const INVENTORY = [
   ...["twin", "firm", "shut", "annex", "fixed", "ruled", "Łódź", "Tromsø", "Gießen"].map(
     (pool) => `hotel,zone/${pool},0-3,hotel+rail`,
   ),
+  ...["trio", "wing", "wing2", "late", "part", "own"].map((pool) => `hotel,zz/${pool},0-2,hotel+rail`),
+  "hotel,zz/home,0-2,hotel",
   "hotel,zone/loft,0-0,hotel+rail",
   "hotel,single,0-9,hotel+rail",
   "hotel,zone/lodge,0-3,hotel+rail",
@@ -583,6 +585,101 @@ pageTest(
   },
   net.operator_tokens.hotel,
 );
+
+/** @type {(page: Page, key: string) => Promise<void>} */
+async function findBooking(page, key) {
+  await page.getByLabel("Key to find").fill(key);
+  await page.getByRole("button", { name: "Find" }).click();
+}
+
+pageTest("Check adds up the legs that compete for a pool", async (page) => {
+  await fillTrip(page, "zz/home", 2);
+  await page.locator(".leg").first().getByLabel("Ledger").selectOption("hotel");
+  await page.locator(".leg").first().getByLabel("Pool").fill("zz/home");
+  await page.getByRole("button", { name: "Check" }).click();
+  await shows(page.locator("#outcome"), "zz/home3No: too few");
+});
+
+pageTest("a form without a pool or without legs says so", async (page) => {
+  await page.getByRole("button", { name: "Check" }).click();
+  await page.locator(".pool:invalid:focus").waitFor();
+  for (const _ of [0, 1]) await page.getByLabel("Remove leg").first().click();
+  await submit(page);
+  await shows(page.locator("#outcome"), "at least one leg");
+});
+
+pageTest("the outcome follows an amendment and a revocation", async (page) => {
+  await fillTrip(page, "zz/wing");
+  await submit(page);
+  await shows(page.locator("#outcome"), /^committed/);
+  await operate("amend", "zz/wing", "--to", "zz/wing2", "--reason", "leak");
+  await shows(page.locator("#outcome td"), "zz/wing2");
+  await operate("revoke", "zz/wing2", "--reason", "flood");
+  await shows(page.locator("#outcome"), /^revoked/);
+  assert.equal(await page.locator("#outcome table").count(), 0);
+});
+
+pageTest("a key has a row for each partition, and Find tells of a revoked leg", async (page) => {
+  const book = ["book", "--dir", net.dir, "--key", "twice", "--on-revoke", "leg"];
+  await chimera(...book, "hotel:zz/home");
+  await chimera(...book, "rail:train", "hotel:zz/part");
+  await shows(page.locator("#bookings tr"), "twicebookedzz/part");
+  await shows(page.locator("#bookings tr"), "twicebookedzz/home");
+  await operate("revoke", "zz/part", "--reason", "fire");
+  await findBooking(page, "twice");
+  await shows(page.locator("#found"), "hotel revoked zz/part: fire");
+});
+
+pageTest("a waiver clears the refusal of a cancel", async (page) => {
+  await operate("rules", "zz/late", "--cancel-until", "2020-01-01T00:00:00Z");
+  await chimera("book", "--dir", net.dir, "--key", "late", "rail:train", "hotel:zz/late");
+  await findBooking(page, "late");
+  await page.getByRole("button", { name: "Cancel booking" }).click();
+  await shows(page.locator("#found"), "It was not cancelled");
+  await operate("amend", "zz/late", "--waive", "--reason", "strike");
+  await page.locator("#found", { hasNotText: "It was not cancelled" }).waitFor();
+});
+
+pageTest("free units in partitions without a column are counted", async (page) => {
+  const headers = { Authorization: `Bearer ${net.token}` };
+  const status = await (await fetch(`${net.url}/v1/status`, { headers })).json();
+  const model = status.partitions.find((/** @type {{name: string}} */ { name }) => name === "air+hotel");
+  const elsewhere = Object.fromEntries(Array.from({ length: 7 }, (_, nth) => [`air+x${nth}`, 5]));
+  status.partitions.push(...Object.keys(elsewhere).map((name) => ({ ...model, name })));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  const json = { status: "ok", pools: [{ pool: "spread", free: 0, booked: 0, pending: 0, elsewhere }] };
+  await page.route("**/v1/ops", (route) =>
+    route.request().postDataJSON().op === "search" ? route.fulfill({ json }) : route.continue(),
+  );
+  await shows(page.locator("#inventory"), /the othersspread.*10 free/);
+});
+
+pageTest("a token with a prefix sees its pools, and learns that it may not cancel", async (page) => {
+  const file = join(net.dir, "tokens.toml");
+  const token = (await chimera("token", "add", "--file", file, "--prefix", "zz/")).stdout.trim();
+  await page.reload();
+  await connect(page, token);
+  await page.locator("#inventory-ledger").selectOption("hotel");
+  await shows(page.locator("#inventory tr"), "zz/own");
+  await page.getByLabel("Pools with the words").fill("RIO");
+  await shows(page.locator("#inventory tbody tr:first-child"), "zz/trio");
+  await fillTrip(page, "zz/home");
+  await page.getByLabel("Remove leg").first().click();
+  await turnRepeatAway(page, "book");
+  await submit(page);
+  await page.getByRole("button", { name: "Give up" }).click();
+  await shows(page.locator("#outcome"), "had gone through, and this token may not cancel it");
+  assert.ok(await page.getByLabel("Booking key").isEnabled());
+});
+
+test("a validator says where a marketplace's bookings are", async (context) => {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  page.setDefaultTimeout(WAIT_MS_MAX);
+  await page.goto(`${net.validators[0]?.url}/console/`);
+  await connect(page, net.token);
+  await shows(page.locator("#bookings"), "at its own gateways");
+});
 
 pageTest("throughput and latency follow the load", async (page) => {
   await shows(page.locator(".committed strong"), /^0$/);
