@@ -84,7 +84,7 @@ pub fn permit(network: &Network, ledger: &str, key: &Path, archive: Identity, ou
         "{} is not a key of the operator of {ledger}",
         key.display()
     );
-    files::create(out, &files::json_text(&PermitFile::sign(network, ledger.into(), &operator, archive))?, PUBLIC)
+    files::create(out, &files::json_text(&PermitFile::sign(network, id, &operator, archive))?, PUBLIC)
 }
 
 async fn serve(file: &Path) -> Result<()> {

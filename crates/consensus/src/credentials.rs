@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Hash, Identity, Network, Secret, Signature};
+use chimera_types::{Hash, Identity, LedgerId, Network, Secret, Signature};
 
 use crate::context::Context;
 use crate::followers::credential;
@@ -13,25 +13,33 @@ use crate::{Message, Output};
 /// So many refusals in a row are no accident.
 const REFUSALS_MAX: u32 = 8;
 
-/// An operator's word that one process may be sent whole blocks. It counts for as long as that key is the operator's.
+/// An operator's word that one process may be sent a ledger's whole blocks. It counts while that key operates that ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Permit {
+    pub ledger: LedgerId,
     pub operator: Identity,
     pub signature: Signature,
 }
 
 impl Permit {
-    pub fn sign(network: &Network, operator: &Secret, archive: &Identity) -> Permit {
-        let signature = network.scheme().sign(operator, &Permit::digest(network, archive));
-        Permit { operator: operator.identity(), signature }
+    pub fn sign(network: &Network, ledger: LedgerId, operator: &Secret, archive: &Identity) -> Permit {
+        let signature = network.scheme().sign(operator, &Permit::digest(network, ledger, archive));
+        Permit { ledger, operator: operator.identity(), signature }
     }
 
     pub fn is_for(&self, network: &Network, archive: &Identity) -> bool {
-        network.scheme().signed(&self.operator, &Permit::digest(network, archive), &self.signature)
+        let signs = |digest| network.scheme().signed(&self.operator, &digest, &self.signature);
+        signs(Permit::digest(network, self.ledger, archive))
+            || (self.is_by_first_operator(network) && signs(Hash::of("chimera/4/archive", &(network.id(), archive))))
     }
 
-    fn digest(network: &Network, archive: &Identity) -> Hash {
-        Hash::of("chimera/4/archive", &(network.id(), archive))
+    /// The permits of 0.4.0 don't sign their ledger. But it let a ledger's first key sign for no other, so that key names it.
+    fn is_by_first_operator(&self, network: &Network) -> bool {
+        network.ledger_ids().filter(|&ledger| network.ledger(ledger).operator == self.operator).eq([self.ledger])
+    }
+
+    fn digest(network: &Network, ledger: LedgerId, archive: &Identity) -> Hash {
+        Hash::of("chimera/5/archive", &(network.id(), ledger, archive))
     }
 }
 
@@ -90,7 +98,7 @@ impl Credentials {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{context, peer, secret};
+    use crate::testing::{A, B, NETWORK, context, peer, secret};
 
     #[test]
     fn each_validator_is_shown_them_once_for_each_time_that_it_may_have_lost_them() {
@@ -102,5 +110,26 @@ mod tests {
         credentials.show_again(&peer(1));
         let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)]);
         assert!(matches!(&outputs[0], Output::Send { to, .. } if *to == [peer(1)]));
+    }
+
+    #[test]
+    fn a_permit_is_for_one_ledger_even_if_its_key_operates_two() {
+        let permit = Permit::sign(&NETWORK, A, secret(15), &peer(9));
+        assert!(permit.is_for(&NETWORK, &peer(9)));
+        assert!(!Permit { ledger: B, ..permit }.is_for(&NETWORK, &peer(9)));
+    }
+
+    #[test]
+    fn a_permit_that_signs_no_ledger_counts_only_where_its_key_names_one() {
+        let mut genesis = NETWORK.genesis().clone();
+        genesis.ledgers[1].operator = peer(14);
+        let apart = Network::with_scheme(genesis, NETWORK.scheme()).unwrap();
+        let counts = |network: &Network, key| {
+            let signature =
+                network.scheme().sign(secret(key), &Hash::of("chimera/4/archive", &(network.id(), peer(9))));
+            [A, B].map(|ledger| Permit { ledger, operator: peer(key), signature }.is_for(network, &peer(9)))
+        };
+        assert_eq!([counts(&apart, 15), counts(&apart, 14)], [[true, false], [false, true]]);
+        assert_eq!([counts(&apart, 13), counts(&NETWORK, 15)], [[false; 2]; 2]);
     }
 }

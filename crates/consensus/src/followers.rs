@@ -27,8 +27,8 @@ struct Subscription {
 pub(crate) struct Followers {
     /// The keys that have vouched for each on its present connection, and whose the first was.
     sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
-    /// Those of them that have shown a permit, with the key that signed it.
-    archives: BTreeMap<Identity, Identity>,
+    /// Those of them that have shown a permit.
+    archives: BTreeMap<Identity, Permit>,
     subscriptions: BTreeMap<Identity, Subscription>,
     /// The ledgers of which each has shown a rival handover on its present connection, where that stopped no bundles.
     disputes: BTreeMap<Identity, BTreeSet<LedgerId>>,
@@ -37,10 +37,6 @@ pub(crate) struct Followers {
 /// What a party signs to let a process follow.
 pub(crate) fn credential(network: &Network, follower: &Identity) -> Hash {
     Hash::of("chimera/1/follower", &(network.id(), follower))
-}
-
-fn is_operator(app: &dyn Application, key: &Identity) -> bool {
-    matches!(app.party_of(key), Some(Party::Operator(_)))
 }
 
 impl Followers {
@@ -61,7 +57,7 @@ impl Followers {
 
     /// Whether `peer` may be sent whole blocks, although it has no vote.
     pub fn is_archive(&self, app: &dyn Application, peer: &Identity) -> bool {
-        self.archives.get(peer).is_some_and(|key| is_operator(app, key))
+        self.archives.get(peer).is_some_and(|permit| app.operates(permit.ledger, &permit.operator))
     }
 
     /// Some may not be accepted, or no longer.
@@ -98,10 +94,10 @@ impl Followers {
         (from, permit): (Identity, &Permit),
         heard_at: impl Fn(&Identity) -> Option<Duration>,
     ) -> Option<Identity> {
-        if !(is_operator(app, &permit.operator) && permit.is_for(&cx.config.network, &from)) {
+        if !(app.operates(permit.ledger, &permit.operator) && permit.is_for(&cx.config.network, &from)) {
             return None;
         }
-        self.archives.insert(from, permit.operator);
+        self.archives.insert(from, *permit);
         self.admit(app, (from, permit.operator), || true, heard_at)
     }
 
@@ -190,7 +186,7 @@ impl Followers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{NETWORK, Stub, context, party, secret};
+    use crate::testing::{A, B, NETWORK, Stub, context, party, secret};
 
     fn peer(number: usize) -> Identity {
         Identity(Hash::of("peer", &(number as u64)).0)
@@ -232,5 +228,16 @@ mod tests {
         let validator = secret(1).identity();
         followers.subscribe(&cx, validator, Submitter::Validator(validator), true, false);
         assert_eq!(followers.subscribers(true).count(), SUBSCRIBERS_MAX + 1);
+    }
+
+    #[test]
+    fn a_permit_counts_only_while_its_key_operates_the_ledger_that_it_names() {
+        let is_archive = |ledger| {
+            let (cx, mut followers, app) = (context(0), Followers::default(), Stub::default());
+            let permit = Permit::sign(&NETWORK, ledger, secret(Stub::OPERATOR_KEYS.start), &peer(0));
+            followers.on_permit(&cx, &app, (peer(0), &permit), |_| None);
+            [followers.is_archive(&app, &peer(0)), followers.knows(&cx, &app, &peer(0))]
+        };
+        assert_eq!([A, B].map(is_archive), [[true; 2], [false; 2]]);
     }
 }

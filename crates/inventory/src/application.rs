@@ -144,8 +144,12 @@ impl Application for Inventory {
 
     fn party_of(&self, key: &Identity) -> Option<Party> {
         let mut ledgers = self.sides.iter().map(|side| side.state.ledger);
-        let operated = ledgers.find(|&ledger| self.may_sign(&Author::Operator(ledger), key));
+        let operated = ledgers.find(|&ledger| self.operates(ledger, key));
         operated.map(Party::Operator).or_else(|| self.account_of(key).map(Party::account))
+    }
+
+    fn operates(&self, ledger: LedgerId, key: &Identity) -> bool {
+        self.side(ledger).is_some() && self.may_sign(&Author::Operator(ledger), key)
     }
 
     fn views(&mut self) -> Option<&mut dyn Views> {

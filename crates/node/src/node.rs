@@ -32,24 +32,21 @@ pub enum Role {
         accounts: BTreeMap<PartitionId, Vec<(Author, Secret)>>,
     },
     /// Follows all of a ledger's partitions without voting, and keeps their whole blocks.
-    Archive {
-        ledger: LedgerId,
-        permit: Permit,
-    },
+    Archive(Permit),
 }
 
 impl Role {
     pub fn archived(&self) -> Option<LedgerId> {
-        if let Role::Archive { ledger, .. } = self { Some(*ledger) } else { None }
+        self.permit().map(|permit| permit.ledger)
     }
 
     pub(crate) fn permit(&self) -> Option<Permit> {
-        if let Role::Archive { permit, .. } = self { Some(*permit) } else { None }
+        if let Role::Archive(permit) = self { Some(*permit) } else { None }
     }
 
     pub(crate) fn accounts_in(&self, partition: PartitionId) -> &[(Author, Secret)] {
         match self {
-            Role::Validator | Role::Archive { .. } => &[],
+            Role::Validator | Role::Archive(_) => &[],
             Role::Follower { accounts } => accounts.get(&partition).map_or(&[], Vec::as_slice),
         }
     }

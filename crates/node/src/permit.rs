@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use chimera_consensus::Permit;
-use chimera_types::{Identity, Network, Secret, Signature};
+use chimera_types::{Identity, LedgerId, Network, Secret, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
@@ -19,9 +19,9 @@ pub struct PermitFile {
 }
 
 impl PermitFile {
-    pub fn sign(network: &Network, ledger: String, operator: &Secret, archive: Identity) -> PermitFile {
-        let Permit { operator, signature } = Permit::sign(network, operator, &archive);
-        PermitFile { ledger, archive, operator, signature }
+    pub fn sign(network: &Network, ledger: LedgerId, operator: &Secret, archive: Identity) -> PermitFile {
+        let Permit { operator, signature, .. } = Permit::sign(network, ledger, operator, &archive);
+        PermitFile { ledger: network.ledger(ledger).name.clone(), archive, operator, signature }
     }
 
     /// The role that a permit gives a key. Only the validators can tell whether its signer is still the operator.
@@ -29,11 +29,15 @@ impl PermitFile {
         let read = || {
             let PermitFile { ledger, archive, operator, signature } =
                 serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?;
-            let permit = Permit { operator, signature };
             ensure!(archive == *own, "it is for the key {archive}, and this archive has {own}");
-            ensure!(permit.is_for(network, own), "it is for another network, or has been changed");
             let lacking = || format!("the genesis and directory.json beside it have no ledger {ledger:?}");
-            Ok(Role::Archive { ledger: network.ledger_named(&ledger).with_context(lacking)?, permit })
+            let permit = Permit { ledger: network.ledger_named(&ledger).with_context(lacking)?, operator, signature };
+            ensure!(
+                permit.is_for(network, own),
+                "it is for another network or ledger, has been changed, or was signed under 0.4.0 with a rotated key; \
+                 ask the operator for a new one"
+            );
+            Ok(Role::Archive(permit))
         };
         read().with_context(|| format!("cannot use the permit {}", path.display()))
     }

@@ -114,7 +114,7 @@ fn refusals_after(spoil: impl FnOnce(&Path)) -> [String; 2] {
     [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
     let (config, path) = (cluster.config(0), |name: &str| cluster.dir.path().join(name));
     let (network, key) = (read_network_of(&config).unwrap(), read_key(&config.key).unwrap());
-    let permit = PermitFile::sign(&network, "hotel".into(), &key, key.identity());
+    let permit = PermitFile::sign(&network, network.ledger_named("hotel").unwrap(), &key, key.identity());
     std::fs::write(path("permit"), serde_json::to_vec(&permit).unwrap()).unwrap();
     let copy = |name: &str, on_damage| {
         let archive = copy_archive(&config, &path("permit"), &path(name).with_extension("copy"), on_damage);

@@ -245,6 +245,11 @@ pub trait Application {
     /// The admitted account or the operator that has this key, and so may follow the partition.
     fn party_of(&self, key: &Identity) -> Option<Party>;
 
+    /// Whether this is a key of the ledger's operator. One key can operate several ledgers.
+    fn operates(&self, ledger: LedgerId, key: &Identity) -> bool {
+        self.party_of(key) == Some(Party::Operator(ledger))
+    }
+
     /// What followers are sent. Without views, an application has no secrets and they get whole blocks.
     fn views(&mut self) -> Option<&mut dyn crate::Views> {
         None

@@ -7,7 +7,7 @@ use crate::cluster::{A, Cluster, GATEWAY, secret};
 #[test]
 fn a_validator_that_is_cut_off_with_an_archive_brings_it_no_news() {
     let mut cluster = Cluster::base_chain(0..4);
-    cluster.permit = Some(Permit::sign(&cluster.network, &secret(0), &secret(GATEWAY).identity()));
+    cluster.permit = Some(Permit::sign(&cluster.network, A, &secret(0), &secret(GATEWAY).identity()));
     cluster.start(GATEWAY);
     let mut told_at = Default::default();
     let mut age_s_after = |cluster: &mut Cluster, seconds| {

@@ -96,7 +96,8 @@ fn only_the_operators_present_key_lets_an_archive_have_blocks() {
     site.permit("vault", "hotel", "marketplace.account.key").fails_with("not a key of the operator");
     let [account, own] = ["marketplace.account", "vault.archive"].map(|of| read_key(&site.path(&format!("{of}.key"))));
     let network = read_network(&site.path("genesis.json")).unwrap();
-    let forged = PermitFile::sign(&network, "hotel".into(), &account.unwrap(), own.unwrap().identity());
+    let forged =
+        PermitFile::sign(&network, network.ledger_named("hotel").unwrap(), &account.unwrap(), own.unwrap().identity());
     site.write("vault.permit.json", serde_json::to_string(&forged).unwrap());
     site.stop("vault");
     site.start("vault");
