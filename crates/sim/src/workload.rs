@@ -194,8 +194,8 @@ impl World {
             (0..8).map(PartitionId::listed).map(|partition| stock_of(partition).start() + first).collect(),
         ));
         let operation = match self.dice.below(14) {
-            9 => Operation::Close(Close { key, ledger, pools, units }),
-            10 => Operation::Reopen(Close { key, ledger, pools, units }),
+            9 => Operation::Close(Close { key, ledger, pools, units, spare_later: false }),
+            10 => Operation::Reopen(Close { key, ledger, pools, units, spare_later: false }),
             11 | 12 => {
                 let [min_pools, max_hold_ms, cancel_until_ms] = [20, 50, 50].map(|share| self.dice.percent(share));
                 let rules = PoolRules {

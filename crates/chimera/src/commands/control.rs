@@ -204,9 +204,12 @@ pub async fn close(CloseArgs { list, columns, units, selection }: CloseArgs, clo
     let (done, kind): (_, fn(Close) -> Operation) =
         if closes { ("Closed", Operation::Close) } else { ("Reopened", Operation::Reopen) };
     if let Some(list) = list {
+        let kind = |close| kind(Close { spare_later: !closes, ..close });
         return close_listed(&columns.read(&list)?, &selection.by, done, kind).await;
     }
-    let operation = |key, ledger, pools| kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges) });
+    let operation = |key, ledger, pools| {
+        kind(Close { key, ledger, pools, units: units.clone().map(UnitList::Ranges), spare_later: false })
+    };
     selection.resolve(false).await?.ensure_any()?.apply(done, operation).await
 }
 
@@ -220,7 +223,12 @@ fn portions(units: Units) -> Vec<Units> {
     units.runs().chunks(CLOSED_RANGES.most).map(|runs| runs.iter().copied().collect()).collect()
 }
 
-async fn close_listed(source: &Source, by: &Operator, done: &str, kind: fn(Close) -> Operation) -> Result<ExitCode> {
+async fn close_listed(
+    source: &Source,
+    by: &Operator,
+    done: &str,
+    kind: impl Fn(Close) -> Operation,
+) -> Result<ExitCode> {
     let (connection, ledger, key) = by.connect().await?;
     let keys = Keys { key, is_known: by.has_key() };
     let (rows, mut alike) =
@@ -235,7 +243,7 @@ async fn close_listed(source: &Source, by: &Operator, done: &str, kind: fn(Close
     let chunks = alike.iter().flat_map(|(units, pools)| keys.chunks(pools).map(move |pools| (units, pools)));
     let operation = |done: &str, (units, pools): (&String, &[String])| {
         let (key, units) = (keys.of(&format!("{done} {units}"), pools), Some(UnitList::Ranges(units.clone())));
-        kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units })
+        kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units, spare_later: false })
     };
     let pools = Vec::from_iter(BTreeSet::from_iter(alike.values().flatten().cloned()));
     // Only a write tells a pruned pool, which the ledger passes over, from a wrong name. It changes nothing for either.
@@ -404,7 +412,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
         ensure!(may_revoke, "this token is limited, and may not revoke; this run changed nothing");
         selected
             .in_chunks("Closed", |key, ledger, pools| {
-                Operation::Close(Close { key, ledger, pools, units: units.clone() })
+                Operation::Close(Close { key, ledger, pools, units: units.clone(), spare_later: false })
             })
             .await?;
     }

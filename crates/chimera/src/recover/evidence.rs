@@ -290,7 +290,9 @@ fn in_words(network: &Network, partition: PartitionId, Appraisal { proven, stale
             Flaw::Altered => "they were altered or damaged, and don't match their blocks".into(),
             Flaw::Undecided => "nothing shows that their blocks were committed".into(),
             Flaw::UnknownSet(id) => format!("nothing proves {}, which a gateway's disk or an archive would", set(id)),
-            Flaw::RetiredSet(id) => format!("they rest on {}, whose keys had retired before this loss", set(id)),
+            Flaw::RetiredSet(id) => {
+                format!("they rest on {}, and too many of their signers had left before this loss", set(id))
+            }
             Flaw::UnknownPool => "the blocks that named their pools are missing".into(),
         };
         lines.push(format!("Proofs of {name} that are ignored, since {why}: {count}."));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Leaf};
-use chimera_types::{Hash, Header, Height, Kind, LedgerId, Link, Proof, ProofError, Quorum, SetId, Sets, merkle};
+use chimera_types::{Card, Hash, Header, Height, Kind, LedgerId, Link, Proof, ProofError, Quorum, SetId, Sets, merkle};
 use rpds::VectorSync;
 
 use crate::channels::heads::{Commitment, Heads};
@@ -44,7 +44,7 @@ pub enum Flaw {
     /// Nothing shows that all of the partition's ledgers decided their block.
     Undecided,
     UnknownSet(SetId),
-    /// Its keys may have leaked since.
+    /// Too many of its signers have left, and their keys may have leaked since.
     RetiredSet(SetId),
     /// They give a pool by a number that a missing block gave it.
     UnknownPool,
@@ -192,18 +192,36 @@ impl Examiner<'_> {
 
     /// The sets that a header names, as if they had always served. A recovery has ended their epochs below a lost block.
     fn signers_of(&mut self, header: &Header) -> Result<&Sets, Flaw> {
-        let (known, kept) = (self.known, &self.decided.1.summary.set);
-        let present = if kept.id.is_unknown() { known.first(kept.id.ledger) } else { kept };
+        let known = self.known;
         let set_of = |&ledger: &LedgerId| {
             let id = header.draft.link(ledger).map_or(known.latest(ledger).id, |link| link.set);
-            let set = known.get(id).or_else(|| known.on_base_chain(id)).ok_or(Flaw::UnknownSet(id))?;
-            let has_left = |old: &chimera_types::Validator| present.weight_of(&old.card.identity) == 0;
-            let has_retired = ledger == present.id.ledger && id < present.id && set.validators.iter().any(has_left);
-            if has_retired { Err(Flaw::RetiredSet(id)) } else { Ok(set) }
+            known.get(id).or_else(|| known.on_base_chain(id)).ok_or(Flaw::UnknownSet(id))
         };
         let all = || known.ledgers().iter().map(set_of).collect::<Result<_, _>>();
         let make = || Ok(Sets::starting(known.network().clone(), known.partition(), all()?));
         self.signers.entry(header.draft.sets()).or_insert_with(make).as_ref().map_err(|flaw| *flaw)
+    }
+
+    /// The keys of validators that have left may have leaked. So once any has, those of a quorum that remain must weigh more
+    /// than the faulty can. A correct one has then executed the block, and voted to decide it.
+    fn check_retirement(&mut self, header: &Header, quorum: &Quorum) -> Result<(), Flaw> {
+        let (known, kept) = (self.known, &self.decided.1.summary.set);
+        let present = if kept.id.is_unknown() { known.first(kept.id.ledger) } else { kept };
+        let sets = self.signers_of(header)?;
+        let old = sets.latest(present.id.ledger);
+        if old.id >= present.id || old.validators.iter().all(|own| present.weight_of(&own.card.identity) > 0) {
+            return Ok(());
+        }
+        let voters = sets.signatories(quorum).or(Err(Flaw::Forged))?;
+        let signers = quorum.signers.iter().filter_map(|seat| Some(&voters.members().get(seat)?.card));
+        let remains = |card: &&Card| {
+            present
+                .validators
+                .iter()
+                .any(|own| (own.card.identity, own.card.vote_key) == (card.identity, card.vote_key))
+        };
+        let has_correct = present.has_correct_among(signers.filter(remains).map(|card| card.identity));
+        has_correct.then_some(()).ok_or(Flaw::RetiredSet(old.id))
     }
 
     /// Adds the ledgers that its own quorums show to have decided a block, and keeps only the quorums that did.
@@ -220,6 +238,13 @@ impl Examiner<'_> {
             let proof = Proof { header: exhibit.header.clone(), descendants: Vec::new(), quorums };
             match proof.verify(self.signers_of(&exhibit.header)?) {
                 Ok(proven) => {
+                    let decision = &proof.quorums[proof.quorums.len() - 1];
+                    if (proven.overlap || proven.decided_by.contains(&self.edge.ledger))
+                        && let Err(retired) = self.check_retirement(&proof.header, decision)
+                    {
+                        flaw = retired;
+                        continue;
+                    }
                     deciders.extend(if proven.overlap { all } else { &proven.decided_by });
                     exhibit.quorums.extend(proof.quorums);
                 }
@@ -384,6 +409,7 @@ impl Examiner<'_> {
         {
             return Err(Flaw::Forged);
         }
+        self.check_retirement(header, quorum)?;
         self.enter(header, true);
         let Guide { directory, indexes } = borsh::from_slice(guide).or(Err(Flaw::Altered))?;
         let is_last = manifest.pieces.last() == Some(&Hash::of_bulk(&directory));

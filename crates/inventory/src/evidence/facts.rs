@@ -10,6 +10,7 @@ use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
 use crate::evidence::attested::{Attested, Moment, Unassigned};
+use crate::evidence::orders::DatedOrder;
 use crate::evidence::refuting::Refutation;
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::extracts::legs;
@@ -262,6 +263,9 @@ pub struct Facts {
     pub(super) may_lack_bookings: bool,
     /// Whether what is being read follows the last decided block.
     pub(super) reads_sequel: bool,
+    /// A base chain has the orders that it has sent, and any other partition the count of its transfers that have arrived.
+    pub(super) orders: Vec<DatedOrder>,
+    pub(super) received: u64,
     pub refutation: Refutation,
 }
 

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_ops::codec::Var;
+use chimera_ops::limits::HOLD;
 use chimera_ops::wire::{Body, Bundle, Key, PoolDigest};
-use chimera_ops::{Author, BookingState, CancelLegsBody, Effect, Held, Reason, Units, Verdict};
+use chimera_ops::{Author, BookingState, CancelLegsBody, Effect, ExtendBody, Held, Reason, Units, Verdict};
 use chimera_types::Height;
 
 use crate::evidence::attested::Moment;
 use crate::evidence::examining::Edge;
 use crate::evidence::facts::{AtTip, Change, Facts, History, Kept, Move, Named};
+use crate::evidence::orders::DatedOrder;
 use crate::evidence::terms::Terms;
 use crate::inventory::Inventory;
 use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
@@ -45,6 +47,10 @@ fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
 #[derive(Default)]
 struct Riddles(BTreeMap<String, BTreeMap<[u8; 16], Vec<String>>>);
 
+/// The deadlines that extensions have given, by account and millisecond of the second. An operation has a hold's whole
+/// length, so trying each deadline on each hold would take too long, but that length is nearly always in whole seconds.
+type Deadlines = BTreeMap<(String, u64), BTreeSet<u64>>;
+
 impl Riddles {
     fn solve(&mut self, facts: &mut Facts, account: &str, body: &Body, bytes: &mut Vec<u8>) {
         let keys = self.0.get_mut(account).and_then(|own| own.remove(&abridged(&body.digest(bytes))));
@@ -60,6 +66,21 @@ impl Riddles {
             booking.is_preempted |= preempts;
             booking.is_preempted_in_sequel |= preempts && is_in_sequel;
             booking.changes.extend(change);
+        }
+    }
+
+    /// Tries the extensions that would have given a hold of this time one of the `deadlines`.
+    fn guess_extensions(
+        &mut self,
+        facts: &mut Facts,
+        (account, key): (&str, &Key),
+        made_ms: u64,
+        deadlines: &Deadlines,
+    ) {
+        let own = deadlines.get(&(account.into(), made_ms % 1_000));
+        for until_ms in own.into_iter().flat_map(|own| own.range(made_ms..=made_ms.saturating_add(HOLD.most as u64))) {
+            let body = Body::Extend(ExtendBody { booking: key.clone(), hold_ms: Var(until_ms - made_ms) });
+            self.solve(facts, account, &body, &mut Vec::new());
         }
     }
 
@@ -91,6 +112,10 @@ impl Inventory {
         let side = &mut self.sides[slot];
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
         if is_there {
+            match side.state.summary.channels.get(&side.state.base) {
+                _ if side.state.partition == side.state.base => facts.orders = DatedOrder::all_of(&side.state),
+                channel => facts.received = channel.map_or(0, |channel| channel.head.received),
+            }
             let touched = facts.search(&side.state, &self.book.state, contested);
             facts.compare((&side.state, &self.book.state), touched, contested, (edge.decided, sure_up_to));
         }
@@ -103,7 +128,7 @@ impl Facts {
     /// Finds the booking of each amendment and attestation. Returns the kept bookings that have a contested unit, or are open holds.
     fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
         let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
-        let mut originals = Vec::new();
+        let (mut originals, mut deadlines, mut holds) = (Vec::new(), Deadlines::new(), Vec::new());
         for ((account, key), history) in &mut self.keys {
             let Some(answered) = &mut history.answered else { continue };
             let body = self.operations.get(&answered.made.operation);
@@ -115,6 +140,9 @@ impl Facts {
                     .entry(answered.made.operation)
                     .or_default()
                     .push(key.clone());
+                if let Some(until_ms) = answered.made.verdict.expires_ms.filter(|_| body.is_none()) {
+                    deadlines.entry((account.clone(), until_ms % 1_000)).or_default().insert(until_ms);
+                }
                 told.extend(body.map(|body| (account.clone(), body.clone())));
             } else if answered.is_booking() {
                 history.refers_to = body.and_then(Body::booking).map(Key::to_string).or(history.refers_to.take());
@@ -125,6 +153,8 @@ impl Facts {
                     let own = bundle.kept.iter().filter(|keep| keep.ledger == side.ledger);
                     history.keeps = own.map(|keep| (keep.ledger, keep.leg, keep.from)).collect();
                 }
+                let hold = Key::new(key).filter(|_| answered.kind == Kind::Hold);
+                holds.extend(hold.map(|key| (account.clone(), key, answered.moment.0)));
                 lost.extend(Key::new(key).map(|key| (account.clone(), key)));
             }
         }
@@ -154,6 +184,11 @@ impl Facts {
         };
         let accounts = account_names(book);
         let (mut touched, mut next) = (BTreeSet::from_iter(book.holds.all()), 0);
+        let kept = touched.iter().filter_map(|&ordinal| book.records.head(ordinal).zip(book.records.answer(ordinal)));
+        holds.extend(kept.map(|(head, answer)| (accounts[&head.name.account].into(), head.name.key, answer.time_ms.0)));
+        for (account, key, made_ms) in holds {
+            riddles.guess_extensions(self, (&account, &key), made_ms, &deadlines);
+        }
         while next < book.records.len()
             && !(contested.is_empty() && riddles.0.is_empty() && self.attestations.0.is_empty())
         {

@@ -17,6 +17,7 @@ pub mod facts;
 pub mod gateway;
 pub mod kept;
 pub mod moves;
+pub mod orders;
 pub mod pages;
 pub mod refuting;
 pub mod terms;

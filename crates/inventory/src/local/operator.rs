@@ -13,6 +13,7 @@ use chimera_ops::{
 use chimera_types::PartitionId;
 
 use crate::channels::Item;
+use crate::local::policies::Closing;
 use crate::local::{Local, Report, validators};
 use crate::policy::authority::{ACCOUNTS_MAX, Account};
 use crate::pools::change::{Change, PRUNED_POOL, UNKNOWN_POOL};
@@ -154,8 +155,11 @@ impl Local<'_> {
                 self.deliver_to_all(self.side.peers(), Item::Rules(*rules), report);
                 Ok(())
             }
-            Body::Close(CloseBody { pools, units, closes }) => self.close(pools, units, *closes, report),
+            Body::Close(CloseBody { pools, units, closes }) => {
+                self.close(pools, units, if *closes { Closing::Close } else { Closing::Reopen }, report)
+            }
             Body::SetRules(SetRulesBody { pools, rules }) => self.set_rules(pools, |_| rules.clone(), report),
+            Body::ReopenListed(list) => self.close(&list.pools, &list.units, Closing::ReopenListed, report),
             Body::MergeRules(merge) => self.merge_rules(merge, report),
             Body::CreateWithRules(CreateWithRulesBody { pools, rules }) => {
                 self.create_with_rules(pools, rules.clone(), report)

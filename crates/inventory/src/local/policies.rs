@@ -6,6 +6,16 @@ use chimera_ops::{Lot, MergeRulesBody, PoolRules, Reason, Units};
 
 use crate::channels::Item;
 use crate::local::{Local, Report};
+use crate::policy::later_closures::{LaterClosures, edit_units};
+use crate::state::side::SideSummary;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Closing {
+    Close,
+    Reopen,
+    /// It spares the [`LaterClosures`].
+    ReopenListed,
+}
 
 impl Local<'_> {
     /// The numbers of these pools, all of which the ledger must have.
@@ -29,28 +39,54 @@ impl Local<'_> {
     pub fn close(
         &mut self,
         pools: &[PoolDigest],
-        units: &Units,
-        closes: bool,
+        named: &Units,
+        closing: Closing,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        let (reopens_all, mut changes) = (!closes && *units == Units::every(), Vec::new());
+        let (closes, is_whole, mut changes) = (closing == Closing::Close, *named == Units::every(), Vec::new());
         for pool in self.pools_on_sale(pools)? {
+            let summary = &self.side.summary;
             // A lost block may have sold those, so the operator must name them.
-            let spared = self.side.summary.doubtful_units.get(&pool).filter(|_| reopens_all);
-            let units = spared.map_or_else(|| units.clone(), |spared| units.without(spared));
-            let after = self.side.summary.v2.policies.get_or_default(pool).closed_after(&units, closes);
+            let doubtful = summary.doubtful_units.get(&pool).filter(|_| is_whole && !closes);
+            let mut units = doubtful.map_or_else(|| named.clone(), |spared| named.without(spared));
+            if closing == Closing::ReopenListed {
+                units = units.without(&summary.later_closures.of(pool));
+            }
+            let after = summary.v2.policies.get_or_default(pool).closed_after(&units, closes);
             if after.is_none() || !CLOSED_RANGES.allows(units.runs().len()) {
                 return Err(Reason::TooComplex);
             }
             changes.push((pool, units));
         }
         for (pool, units) in changes {
-            if !closes {
-                self.side.edit_doubts(pool, |doubtful| doubtful.without(&units));
-            }
+            self.note_closing(pool, (named, &units), closing);
             self.announce(pool, Item::Close(Lot { pool: self.side.pools.name_text(pool), units }, closes), report);
         }
         Ok(())
+    }
+
+    /// Keeps the records of what a recovery has closed. `changed` are the `named` units that weren't spared.
+    fn note_closing(&mut self, pool: u32, (named, changed): (&Units, &Units), closing: Closing) {
+        let SideSummary { rules, doubtful_units, later_closures, .. } = &mut self.side.summary;
+        let LaterClosures { repeated, overruled } = later_closures;
+        match closing {
+            Closing::Close => {
+                if let Some(doubtful) = doubtful_units.get(&pool).filter(|_| rules.lists_spare_later_closures()) {
+                    edit_units(repeated, pool, |all| all.union(&doubtful.intersection(named)));
+                }
+            }
+            Closing::Reopen => {
+                edit_units(repeated, pool, |all| all.without(named));
+                edit_units(overruled, pool, |all| all.without(changed));
+                self.side.edit_doubts(pool, |doubtful| doubtful.without(changed));
+            }
+            // A repeated closure is an ordinary one from now on.
+            Closing::ReopenListed => {
+                let settled = if *named == Units::every() { changed } else { named };
+                let settled = overruled.get(&pool).map_or_else(|| settled.clone(), |units| settled.without(units));
+                self.side.edit_doubts(pool, |doubtful| doubtful.without(&settled));
+            }
+        }
     }
 
     pub fn create_with_rules(&mut self, names: &[String], rules: PoolRules, report: &mut Report) -> Result<(), Reason> {

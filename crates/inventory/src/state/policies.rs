@@ -4,6 +4,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, PoolRules, Units};
 
 use crate::channels::{Item, Spread};
+use crate::policy::later_closures::edit_units;
 use crate::policy::policies::{Policy, covering};
 use crate::policy::quotas::News;
 use crate::state::side::{Side, SideV2};
@@ -76,7 +77,8 @@ impl Side {
         let Some(pool) = is_due.then(|| self.pool_for(&name)).flatten() else { return };
         let stocked = self.pools.issued(pool).map(|issued| issued.intersection(&units)).unwrap_or_default();
         let lot = Lot { pool: name, units: covering(units.without(&stocked)) };
-        if !lot.units.is_empty() {
+        if !lot.units.is_empty() && !self.pools.get(pool).is_retired() {
+            edit_units(&mut self.summary.later_closures.overruled, pool, |all| all.union(&units.without(&stocked)));
             self.withhold_everywhere(&lot, &Spread { origin: self.base, older: Vec::new() });
         }
     }
@@ -84,11 +86,7 @@ impl Side {
     /// Changes a base chain's record of the units that a recovery has closed.
     pub fn edit_doubts(&mut self, pool: u32, edit: impl FnOnce(&Units) -> Units) {
         if self.partition == self.base && self.summary.rules.recovery_closes_taken_units() {
-            let all = &mut self.summary.doubtful_units;
-            match edit(all.get(&pool).unwrap_or(&Units::default())) {
-                none if none.is_empty() => _ = all.remove_mut(&pool),
-                units => all.insert_mut(pool, units),
-            }
+            edit_units(&mut self.summary.doubtful_units, pool, edit);
         }
     }
 

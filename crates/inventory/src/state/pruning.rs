@@ -122,6 +122,7 @@ impl Side {
             self.pools.retire(pool);
             self.summary.v2.policies.set(pool, Default::default());
             self.summary.doubtful_units.remove_mut(&pool);
+            self.summary.later_closures.forget(pool);
             self.summary.v2.quotas.lift(pool);
             self.note_retirement();
         }

@@ -29,6 +29,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "doubtful_units" => doubtful_units,
     "heard" => heard,
     "kept_pages" => kept_pages,
+    "later_closures" => later_closures,
     "mending" => mending,
     "newcomers" => newcomers,
     "next_to_leave" => next_to_leave,

@@ -19,6 +19,7 @@ use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
 use crate::policy::holders::Holders;
+use crate::policy::later_closures::LaterClosures;
 use crate::policy::mending::Mending;
 use crate::policy::openings::Openings;
 use crate::policy::orders::Orders;
@@ -130,6 +131,7 @@ pub struct SideSummary {
     pub kept_pages: Tree<u32, u64>,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
+    pub later_closures: LaterClosures,
     pub approvals: Approvals,
     /// Of the operator's batches, and of accounts' pulls.
     pub replays: Replays,
@@ -234,6 +236,7 @@ impl Side {
             mending: Mending::default(),
             restoring: None,
             doubtful_units: Tree::default(),
+            later_closures: LaterClosures::default(),
             approvals: Approvals::default(),
             replays: Replays::default(),
             departures: Departures::default(),

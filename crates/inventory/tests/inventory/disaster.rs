@@ -215,8 +215,8 @@ impl Disaster {
         }
         for (number, (_, Lot { pool, units })) in audit.closed.iter().enumerate() {
             let (key, units) = (format!("reopen-{number}"), Vec::from_iter(units.iter()));
-            let op =
-                serde_json::json!({"op": "reopen", "key": key, "ledger": "hotel", "pools": [pool], "units": units});
+            let op = serde_json::json!({"op": "reopen", "key": key, "ledger": "hotel", "pools": [pool], "units": units,
+                "spare_later": true});
             assert_eq!(self.kept.send(op).reason, None);
         }
     }

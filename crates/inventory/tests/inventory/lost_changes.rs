@@ -51,6 +51,62 @@ fn a_revocation_that_only_the_base_chain_has_kept_ends_just_the_bookings_that_we
 }
 
 #[test]
+fn such_a_revocation_ends_what_lost_blocks_had_booked_or_moved_in_its_pool_before_it() {
+    let mut disaster = Disaster::after(|world| {
+        world.stock("hotel", "suite", "0-3", "hotel+rail");
+        [trip("moved", 1), by_leg("split"), trip("entered", 1)].into_iter().for_each(|op| _ = world.send(op));
+        world.send(of_room(reseat("out", "entered", "suite", 0)));
+    });
+    let moves = [("moved", 5), ("split", 6), ("entered", 7)].map(|(key, room)| reseat(key, key, "room", room));
+    let mut history = lose_all(&mut disaster, moves.map(of_room).into_iter().chain([trip("new", 1)]));
+    disaster.lose(json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"}));
+    history.extend(lose_all(&mut disaster, [trip("later", 1)]));
+    std::mem::swap(disaster.kept.chain("hotel"), disaster.lost.chain("hotel"));
+    disaster.recover(&certificates_with_operations(&history));
+    let keys = ["moved", "split", "entered", "new", "later"];
+    assert_eq!(keys.map(|key| disaster.kept.main().state(key)), [Revoked, Booked, Revoked, Revoked, Booked]);
+    assert_eq!(disaster.kept.main().pool(HOTEL, "room")[1], disaster.lost.main().pool(HOTEL, "room")[1]);
+    assert_as_before(&mut disaster, &["split", "later"]);
+}
+
+#[test]
+fn an_extension_is_restored_from_its_certificate_alone() {
+    let mut disaster = Disaster::after(|world| _ = world.send(with(trip("kept", 1), "hold_ms", 60_000)));
+    let extend = |key: &str, hold_ms| with(amend("extend", &format!("more-{key}"), key), "hold_ms", hold_ms);
+    let ops = [with(trip("lost", 1), "hold_ms", 60_000), extend("kept", 600_000), extend("lost", 900_000)];
+    let history = lose_all(&mut disaster, ops);
+    disaster.recover(&papers(&history, false));
+    assert_as_before(&mut disaster, &["kept", "lost"]);
+}
+
+#[test]
+#[should_panic(expected = "the room is gone")]
+fn a_certificate_alone_shows_that_a_bundle_is_revoked_by_leg() {
+    let mut disaster = Disaster::after(|_| ());
+    let made = lose_all(&mut disaster, [by_leg("split")]);
+    disaster.recover(&papers(&made, false));
+    disaster
+        .kept
+        .send(json!({"op": "revoke", "key": "strike", "ledger": "rail", "pools": ["seat"], "reason": "strike"}));
+    assert_eq!(disaster.kept.main().state("split"), Booked, "the room is gone");
+}
+
+#[test]
+#[should_panic(expected = "both stand")]
+fn a_certificate_alone_shows_which_booking_it_has_replaced() {
+    let mut disaster = Disaster::after(|world| {
+        world.stock("hotel", "suite", "0-3", "hotel+rail");
+        world.stock("rail", "berth", "0-3", "hotel+rail");
+        world.send(trip("old", 1));
+    });
+    let mut new = with(trip("new", 1), "replaces", "old");
+    (new["legs"][0]["pools"], new["legs"][1]["pools"]) = (json!(["suite"]), json!(["berth"]));
+    let made = lose_all(&mut disaster, [new]);
+    disaster.recover(&papers(&made, false));
+    assert_eq!(disaster.kept.main().state("old"), Replaced, "both stand");
+}
+
+#[test]
 fn an_attestation_restores_the_booking_as_it_found_it() {
     let keys = ["moved", "paid", "cut", "gone", "new"];
     for has_operations in [true, false] {

@@ -52,6 +52,7 @@ mod releasing;
 mod replacing;
 mod restoring;
 mod retention;
+mod retired_evidence;
 mod revoking_legs;
 mod rewinding;
 mod room;

@@ -44,6 +44,42 @@ fn the_rooms_of_a_bundle_that_only_their_ledger_proves_are_neither_reopened_nor_
 }
 
 #[test]
+fn such_a_room_stays_closed_through_the_lists_and_a_restock_until_it_is_named() {
+    let mut disaster = Disaster::after(|world| _ = world.send(home("earlier", &[0])));
+    [at_home("cancel", "undo", "earlier"), shift("home", "0-0", "hotel", "hotel+rail"), trip_in("home", "half", 1)]
+        .into_iter()
+        .for_each(|op| assert_eq!(disaster.lose(op).reason, None));
+    let papers = disaster.gateway(operator(HOTEL), |_| ());
+    let plan = disaster.recover_each(&papers, &Vec::new());
+    disaster.load_lists(&plan);
+    let world = &mut disaster.kept;
+    assert_eq!(world.stock("hotel", "home", "0-0", "hotel").reason, None);
+    world.send(json!({"op": "reopen", "key": "all", "ledger": "hotel", "pools": ["home"]}));
+    world.send(with(on_units("reopen", "home", "0-1"), "spare_later", true));
+    assert_eq!(on_sale(world, "hotel", "home"), "1-9");
+    world.send(on_units("reopen", "home", "0-0"));
+    assert_eq!(on_sale(world, "hotel", "home"), "0-9");
+}
+
+#[test]
+fn the_lists_lift_no_closure_that_was_repeated_before_them() {
+    for (is_lifted, expected) in [(false, "2-9"), (true, "0-9")] {
+        let mut disaster = Disaster::after(|world| _ = world.send(home("early", &[0, 2])));
+        let papers = certificates([&disaster.lose(at_home("cancel", "undo", "early"))]);
+        let plan = disaster.recover(&papers);
+        let reopen_all = json!({"op": "reopen", "key": "all", "ledger": "hotel", "pools": ["home"]});
+        disaster.kept.send(on_units("close", "home", "0-1"));
+        is_lifted.then(|| disaster.kept.send(reopen_all.clone()));
+        disaster.load_lists(&plan);
+        let world = &mut disaster.kept;
+        world.send(with(on_units("reopen", "home", "0,2"), "spare_later", true));
+        assert_eq!(on_sale(world, "hotel", "home"), expected);
+        world.send(reopen_all);
+        assert_eq!(on_sale(world, "hotel", "home"), "0-9");
+    }
+}
+
+#[test]
 fn a_side_is_told_the_rules_of_a_pool_that_only_an_ended_booking_has_brought_back() {
     let mut disaster = Disaster::after(|_| ());
     disaster.lost.stock("hotel", "suite", "0-3", "hotel+rail");

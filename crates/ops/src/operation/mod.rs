@@ -64,7 +64,7 @@ table::operations! {
         12 "upgrade" Upgrade(Upgrade) by Operator => [13 Upgrade(UpgradeBody)];
         18 "approve" Approve(Approve) by Operator => [21 Approve(Box<Approval>)];
         13 "close" Close(Close) by Operator => [15 Close(CloseBody)];
-        14 "reopen" Reopen(Close as close::Reopen) by Operator => [];
+        14 "reopen" Reopen(Close as close::Reopen) by Operator => [29 ReopenListed(Box<ReopenListedBody>)];
         15 "set_rules" SetRules(SetRules) by Operator => [
             16 SetRules(SetRulesBody), 20 CreateWithRules(CreateWithRulesBody), 22 MergeRules(Box<MergeRulesBody>)
         ];

@@ -13,6 +13,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// The reopening of a recovery's list lifts no closure that came after the recovery's own.
+    pub fn lists_spare_later_closures(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A ledger can list a booking of which it has no leg left.
     pub fn restores_bookings_without_own_legs(self) -> bool {
         self >= Rules::V5

@@ -113,7 +113,9 @@ async fn amend_all(
         // An amendment names a booking, which a token with a prefix may not.
         let may_amend = limits.allow(OpKind::Amend) && limits.prefix.is_none();
         ensure!(may_amend, "this token is limited, and may not amend; this run changed nothing");
-        let close = |key, ledger, pools| Operation::Close(Close { key, ledger, pools, units: units.clone() });
+        let close = |key, ledger, pools| {
+            Operation::Close(Close { key, ledger, pools, units: units.clone(), spare_later: false })
+        };
         selected.in_chunks("Closed", close).await?;
     }
 
