@@ -1256,6 +1256,10 @@ export interface Close {
   ledger: string;
   op: "close";
   pools: string[];
+  /**
+   * Only for `reopen`: leaves closed the units that a recovery had closed, and that have been closed again since.
+   */
+  spare_later?: boolean;
   units?: UnitList;
 }
 /**
@@ -1554,6 +1558,10 @@ export interface Reopen {
   ledger: string;
   op: "reopen";
   pools: string[];
+  /**
+   * Only for `reopen`: leaves closed the units that a recovery had closed, and that have been closed again since.
+   */
+  spare_later?: boolean;
   units?: UnitList;
 }
 /**

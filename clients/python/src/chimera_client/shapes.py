@@ -741,6 +741,9 @@ class Close(TypedDict):
     ledger: str
     op: Literal["close", "reopen"]
     pools: list[str]
+    spare_later: NotRequired[bool]
+    """Only for `reopen`: leaves closed the units that a recovery had closed, and that have been closed again since."""
+
     units: NotRequired[UnitList]
     wait_ms: NotRequired[int]
     """How long to wait for the answer, before it is `pending` or `behind`."""
