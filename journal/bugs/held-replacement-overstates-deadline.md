@@ -9,7 +9,7 @@
 **What was not chosen.** Letting the replacement outlive its original would turn it into a plain hold that nobody asked for. Refusing it would fail every shop that uses one `hold_ms` for both.
 
 **A third way.** Confirming the original hold made its `cancel_until_ms` bind, which then refused the open replacement early. That deadline now bars no such confirmation before the original would have expired.
-The supplier loses nothing, since the client could have left the original held for as long. Shortening every hold's replacement to that deadline would have barred any change of a hold on a fare that can't be cancelled.
+The supplier loses nothing, since the client could have left the original held for as long. Shortening every hold's replacement to that deadline would have barred any change of a hold on a fare that can't be cancelled. That was wrong, and [rules 5 undo it](confirmed-booking-is-replaced-after-deadline.md).
 
 **After an upgrade from rules 2.** Until the first joint block, a gateway has a replacement's own deadline for its units. If one ledger let the original lapse in that time, the gateway showed that ledger's units as free and the other's as booked.
 Such a gateway now shows all held units as `pending` once any hold has lapsed. Validators, and reads of the booking, were right.

@@ -212,6 +212,7 @@ impl<'a> Stories<'a> {
         let (op, partition) = (write.op, write.chain.partition);
         if op.op == Kind::Book {
             let story = self.story(partition, &op.key);
+            story.doubt_ms = story.doubt_ms.min(write.dropped_ms);
             if write.is_unresolved {
                 (story.state, story.write) = (State::Opaque, Some(number));
             } else if story.write.is_none() && (write.outcome.is_some() || !write.was_called_reused) {

@@ -122,6 +122,8 @@ pub struct Write<'h> {
     pub first_sales: Vec<Option<(usize, usize)>>,
     /// For a booking: when the first revocation was sent that may cover it, and when one that does was answered.
     pub revoked_ms: [f64; 2],
+    /// For a held replacement: when the first confirmation of its original was sent that may have cancelled it.
+    pub dropped_ms: f64,
     /// For a hold: from when one ledger may have released it outside the order, by the client's clock.
     pub overdue_ms: f64,
 }
@@ -265,6 +267,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         may_be_last: false,
         first_sales: Vec::new(),
         revoked_ms: [f64::INFINITY; 2],
+        dropped_ms: f64::INFINITY,
         overdue_ms: f64::INFINITY,
         signer: first.signer.filter(|signer| effective.all(|attempt| attempt.signer == Some(*signer))),
     }

@@ -17,6 +17,7 @@ mod history;
 mod json;
 mod keeping;
 mod keys;
+mod late_replacements;
 mod legs;
 mod name;
 mod order;
@@ -53,6 +54,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     extending::mark(&mut writes);
     expiry::mark_overdue(history, &mut writes);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
+    late_replacements::mark(&mut writes, &origins, &mut report);
     let rules = rulebook::Rulebook::new(&writes, &origins);
     control::check(&writes, &rules, &mut report);
     keeping::check(&writes, &rules, &mut report);

@@ -157,7 +157,8 @@ impl World {
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
         let swept = unsettled.iter().flat_map(|known| known.revoked());
         let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
-        let ended = done.clone().filter(is_recent).filter_map(ends).chain(expired).chain(swept);
+        let dropped = unsettled.iter().flat_map(|known| &known.cancelled_before).map(|(key, _)| key.clone());
+        let ended = done.clone().filter(is_recent).filter_map(ends).chain(expired).chain(swept).chain(dropped);
         let ended: BTreeSet<_> = ended.chain(merged).collect();
         // A held replacement ends with its original.
         let has_ended = |leaf: &&Leaf| {

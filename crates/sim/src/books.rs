@@ -284,6 +284,7 @@ impl World {
                 });
                 if !repeat {
                     self.enter_outcome(draft, ledger, leaf)?;
+                    self.enter_late_replacement(hash, leaf)?;
                 }
             }
         }
@@ -672,10 +673,7 @@ impl World {
 
     /// Whether the leaf's reason can be why a hold isn't confirmed.
     pub fn may_bar_confirmation(&self, hold: &str, leaf: &Leaf, draft: &Draft) -> bool {
-        let original = self.books.bookings.get(hold).and_then(|hold| hold.original.as_ref());
         matches!(leaf.verdict.reason, Some(Reason::AccountSuspended | Reason::Retired))
-            || (leaf.verdict.reason == Some(Reason::CancelUntilMs)
-                && original.is_some_and(|original| self.books.may_be_bound(original)))
             || !self.is_surely_live(hold, leaf, draft)
     }
 

@@ -35,6 +35,8 @@ pub struct Known {
     pub swept: BTreeSet<(String, LedgerId)>,
     /// Those revoked by their keys, once such an order can queue for some blocks.
     pub revoked_singly: BTreeSet<(String, LedgerId)>,
+    /// The bookings that its feeds show as cancelled, each with the one that they show as booked next.
+    pub cancelled_before: BTreeSet<(String, String)>,
     /// The ledgers whose revocations of pools may have left it no room for another order.
     pub sweeping: BTreeSet<LedgerId>,
 }
@@ -192,7 +194,7 @@ impl World {
                 kept_home.extend(lot.units.iter().map(|unit| (ledger, pool_named(&lot.pool), unit)));
             }
         }
-        let (deciders, swept, revoked_singly, sweeping) = Default::default();
+        let (deciders, swept, revoked_singly, cancelled_before, sweeping) = Default::default();
         self.chains.blocks.insert(
             hash,
             Known {
@@ -205,6 +207,7 @@ impl World {
                 deciders,
                 swept,
                 revoked_singly,
+                cancelled_before,
                 sweeping,
             },
         );

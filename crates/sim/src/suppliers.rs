@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use chimera_inventory::{Audience, View};
-use chimera_ops::{Author, BookingState, FeedCursor, Operation, Revoke, UnitList};
+use chimera_ops::{Author, BookingState, Effect, FeedCursor, Leaf, Operation, Revoke, UnitList};
 use chimera_types::{Hash, LedgerId, PartitionId};
 
 use crate::books::{Booking, Unit};
@@ -105,10 +105,13 @@ impl World {
         for &ledger in self.network.ledgers_of(seat.partition).iter().filter(|_| process.validator.is_some()) {
             known.sweeping.extend(&sweeping);
             let (audience, mut more) = (Audience::Ledger(ledger), true);
-            let mut cursor = app.feed(audience, FeedCursor::NOW, 1).next;
+            let (mut cursor, mut cancelled) = (app.feed(audience, FeedCursor::NOW, 1).next, None);
             while more {
                 let page = app.feed_in(View::Assured(hash), audience, cursor, usize::MAX);
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
+                    let booked = (change.state == BookingState::Booked).then(|| change.booking.clone());
+                    known.cancelled_before.extend(cancelled.zip(booked));
+                    cancelled = (change.state == BookingState::Cancelled).then(|| change.booking.clone());
                     let Some(by) = change.revoked_by.and_then(|name| self.network.ledger_named(&name)) else {
                         continue;
                     };
@@ -121,6 +124,23 @@ impl World {
                 (cursor, more) = (page.next, page.more);
             }
         }
+    }
+
+    /// Confirming a hold cancels its open replacement, but only if that gives up a leg which can have a deadline.
+    pub fn enter_late_replacement(&mut self, hash: Hash, leaf: &Leaf) -> Verdict {
+        let Some(Operation::Confirm(confirm)) = self.clients.operation(&leaf.key.to_string()) else { return Ok(()) };
+        let (hold, bookings) = (&confirm.booking, &self.books.bookings);
+        let open = bookings.iter().find(|(_, open)| open.original.as_ref() == Some(hold));
+        let Some((key, open)) = open.filter(|_| leaf.verdict.effect == Some(Effect::Confirmed)) else { return Ok(()) };
+        if self.chains.blocks[&hash].cancelled_before.contains(&(key.clone(), hold.clone())) {
+            let is_given_up = |unit: &Unit| bookings[hold].binds(unit) && !open.kept.contains(unit);
+            ensure!(
+                bookings[hold].units.iter().any(is_given_up),
+                "confirming {hold} has cancelled {key} for no deadline"
+            );
+            self.books.bookings.remove(&key.clone());
+        }
+        Ok(())
     }
 
     /// The bookings that a committed block has revoked with their pools. Each must have been covered.

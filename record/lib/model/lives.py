@@ -5,6 +5,7 @@ from __future__ import annotations
 import heapq
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain, pairwise
 from typing import Any
 
 from model.state import (
@@ -236,13 +237,12 @@ class Lives(State):
             retired = [
                 self.possible(hold["ledger"], "retired", hold["pool"], self.moment(write)) for hold in booking.holds
             ]
-            # Confirming the original takes no time from a replacement that was made while that was held.
-            binds = (old := booking.original) and old.held_until_ms <= out["time_ms"]
+            old = booking.original
             gates += [
                 ({booking.state == "booked"}, "already_confirmed"),
                 (self.suspended(write), "account_suspended"),
                 ({any(map(any, retired)), any(map(all, retired))}, "retired"),
-                (self.too_late(old, range(8), out["time_ms"]) if old and binds else {False}, "cancel_until_ms"),
+                (self.too_late(old, range(8), out["time_ms"]) if old else {False}, "cancel_until_ms"),
             ]
         return gates
 
@@ -267,12 +267,27 @@ class Lives(State):
             heapq.heappush(self.deadlines, (booking.expires_ms, booking.key))
             self.shift(booking, "held", out, extended_to_ms=out["expires_ms"])
 
+    def is_dropped(self, change: Booking, hold: Booking, height: int) -> bool:
+        """Confirming a hold cancels a replacement that would outlast a deadline. The feed tells if that is in doubt."""
+        legs = [hold.deadlines[leg] for leg in {each["leg"] for each in hold.holds}]
+        late = [{until is not None and until < change.expires_ms for until in choices} for choices in legs]
+        if all(False in each for each in late) and any(True in each for each in late):
+            steps = [
+                [(each["booking"], each["state"]) for each in line["out"]["changes"] if each["height"] == height]
+                for line in self.answered
+                if line["tag"] == "audit" and line["out"].get("changes") and "ledger" not in line["op"]
+            ]
+            return ((change.key, "cancelled"), (hold.key, "booked")) in pairwise(chain(*steps))
+        return any(True in each for each in late)
+
     def confirm(self, write: Write) -> None:
         booking, out = self.live.get(write.op["booking"]), write.out
         self.gates("a confirmation says what it found", write, [*self.bars_to_confirming(write), ({True}, "confirmed")])
         if booking and out.get("effect") == "confirmed":
             if original := booking.original:
                 self.shift(original, "replaced", out, replaced_by=booking.key)
+            if booking.replacement and self.is_dropped(booking.replacement, booking, out["height"]):
+                self.shift(booking.replacement, "cancelled", out)
             self.shift(booking, "booked", out)
 
     def revoke(self, write: Write) -> None:

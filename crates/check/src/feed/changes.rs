@@ -154,6 +154,7 @@ impl<'a> Expected<'a> {
                     let original = write.op.original().and_then(|original| self.bookings.get(original));
                     [write].into_iter().chain(original).any(|write| write.revoked_ms[0] <= read.done_ms)
                 }
+                (None, Some(write)) if state == "cancelled" && write.dropped_ms <= read.done_ms => true,
                 (None, Some(_)) if self.ends_with_original(change) => true,
                 (None, _) if self.doubtful.contains(key) || (booking.is_none() && !is_private()) => {
                     report.cannot_judge("changes in feeds that other clients or unanswered operations made");

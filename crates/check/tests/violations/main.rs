@@ -276,6 +276,20 @@ fn a_held_replacement_lasts_no_longer_than_its_original_allows() {
 }
 
 #[test]
+fn confirming_a_hold_cancels_just_a_replacement_that_would_outlast_its_deadline() {
+    let history = |until_ms: u64, last: Value| {
+        let rules = control::order("set_rules", 2, json!({"rules": {"cancel_until_ms": until_ms}}));
+        let change = with(hold("b", 3, 4_000), json!({"op": {"replaces": "a"}, "outcome": {"time_ms": 1_000_000}}));
+        [rules, hold("a", 1, 5_000), change, about("confirm", "a", 4, "confirmed"), last]
+    };
+    let (gone, confirmed) = (read_booking("b", 4, "cancelled", json!([])), about("confirm", "b", 5, "confirmed"));
+    passes(&history(1_003_999, gone.clone()));
+    passes(&history(1_004_000, confirmed.clone()));
+    breaks(Promise::TrueReads, &history(1_004_000, gone));
+    breaks(Promise::OperatorControl, &history(1_003_999, confirmed));
+}
+
+#[test]
 fn a_hold_ends_once_and_on_all_ledgers() {
     let reuse = during(9_000, 9_005, book("b", 3, &[0], &[0]));
     passes(&[hold("a", 1, 5_000), reuse.clone()]);

@@ -20,7 +20,7 @@ impl Market<'_> {
             let was_revoked = booking.revoked_legs(&self.book.records, ledger) != 0;
             answer.verdict = Verdict::refused(if was_revoked { Reason::Revoked } else { Reason::Cancelled });
         } else {
-            answer.verdict.expires_ms = Some(booking.hold_until.0).filter(|&until_ms| until_ms > 0);
+            answer.verdict.expires_ms = self.expires_ms(&booking);
             answer.trailer.remarks.terms = booking.answer.trailer.remarks.terms;
         }
         self.count_amendment(&answer.holds);

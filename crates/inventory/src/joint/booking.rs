@@ -244,7 +244,8 @@ impl Market<'_> {
             let Book { summary, .. } = &*self.book;
             let original = result.iter().flatten().filter(|_| summary.rules.shortens_held_replacements());
             let asked_ms = summary.time_ms.saturating_add(bundle.hold_ms.0);
-            answer.verdict.expires_ms = original.filter_map(|old| old.replaceable_until_ms()).chain([asked_ms]).min();
+            answer.verdict.expires_ms =
+                original.filter_map(|old| old.releasable_until_ms(u8::MAX)).chain([asked_ms]).min();
             debug_assert!(answer.verdict.expires_ms > Some(summary.time_ms), "a hold is made before its deadline");
         }
         answer.trailer.legs.are_revoked_singly = bundle.revokes_by_leg && result.is_ok();

@@ -45,15 +45,23 @@ impl Market<'_> {
         if let Some(refusal) = sold.find_map(|held| Some((self.limit_on(&hold, held, hold_ms)?, Some(held.leg)))) {
             return Err(refusal);
         }
-        let limit_ms =
-            original.and_then(|old| Live { released: old.released | notes.spared, ..old }.replaceable_until_ms());
-        let until_ms = hold.answer.time_ms.0.saturating_add(hold_ms).min(limit_ms.unwrap_or(u64::MAX));
-        let extensions = self.book.records.find(&hold.name, Ordinal::MAX).extensions(hold.ordinal).count();
+        let limit_ms = original.and_then(|old| hold.allowed_until_ms(&old));
+        let (records, summary) = (&self.book.records, &self.book.summary);
+        let found = records.find(&hold.name, Ordinal::MAX);
+        let since_ms = match hold.answer.time_ms.0 {
+            // Its first extension stands in for the time that rules 1 didn't record, so that a repeat adds nothing.
+            0 if summary.rules.extends_undated_holds() => {
+                found.extensions(hold.ordinal).min().map_or(summary.time_ms, |(at, _)| records.note(at).0)
+            }
+            made_ms => made_ms,
+        };
+        let until_ms = since_ms.saturating_add(hold_ms).min(limit_ms.unwrap_or(u64::MAX));
+        let extensions = found.extensions(hold.ordinal).count();
         if until_ms > hold.hold_until.0 && extensions >= EXTENSIONS_MAX {
             return Err((Reason::TooComplex, None));
         }
         let effect = if self.prolong(&mut hold, until_ms) { Effect::Extended } else { Effect::Unchanged };
-        Ok((effect, Some(hold.hold_until.0)))
+        Ok((effect, self.expires_ms(&hold)))
     }
 
     /// Why its supplier doesn't allow these units to be held for so long. An offer is signed for one `hold_ms`.

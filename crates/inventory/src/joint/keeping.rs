@@ -40,7 +40,8 @@ impl Market<'_> {
         Ok(kept)
     }
 
-    /// A retired pool has lost its `offer_keys`, so the leg's others speak for it: those that are kept, or else the `rest`.
+    /// A retired pool's `offer_keys` can't be changed any more, so the leg's others speak for it: those that are kept, or else
+    /// the `rest`. Its last keys count only if there are none.
     fn unmet_consent_to_keep(
         &self,
         holds: &[Held<Var>],
@@ -56,8 +57,10 @@ impl Market<'_> {
         if judges.is_empty() && (was_offered || offer.is_some()) {
             let from = bundle.kept.iter().find(|keep| keep.leg == *leg).map(|keep| keep.from);
             judges.extend(rest.holds().iter().filter(|held| Some(held.leg) == from).filter(has_say));
-            if judges.is_empty() {
+            if judges.is_empty() && offer.is_none() {
                 return Some(Reason::OfferKeys);
+            } else if judges.is_empty() {
+                judges.extend(holds);
             }
         }
         let pools = judges.iter().map(|held| held.pool.0 as u32);

@@ -14,6 +14,7 @@ use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
 use crate::records::format::{LegNotes, Link, Name, Ordinal, Revocation, Role};
 use crate::records::live::{Live, NotLive, legs_of, only_in, why_not_live};
+use crate::state::book::BookSummary;
 use crate::state::events::Event;
 use crate::state::holds::Turn;
 
@@ -136,9 +137,23 @@ impl Market<'_> {
         }
         if let Some(original) = self.check_confirmation(permissions, hold)? {
             self.supersede(&original, hold);
+        } else if let Some(replacement) = self.late_replacement(hold) {
+            self.end(&replacement, BookingState::Cancelled);
         }
         self.set_state(hold, BookingState::Booked, None);
         Ok(Effect::Confirmed)
+    }
+
+    /// A hold's open replacement, if that would outlast a deadline for cancelling, which binds once the hold is confirmed.
+    fn late_replacement(&self, hold: &Live) -> Option<Live> {
+        let open = self.partner(hold).filter(|_| self.book.summary.rules.originals_bind_replacements())?;
+        (hold.first_deadline_ms(!open.answer.trailer.legs.spared)? < open.hold_until.0).then_some(open)
+    }
+
+    /// What an answer says of a hold's deadline.
+    pub fn expires_ms(&self, hold: &Live) -> Option<u64> {
+        let is_bound = |partner: &Live| hold.replaces(partner) && self.book.summary.rules.originals_bind_replacements();
+        hold.expires_ms(self.partner(hold).filter(is_bound).as_ref())
     }
 
     /// Fails if a hold can't be confirmed now. Returns the booking that it would replace.
@@ -155,10 +170,9 @@ impl Market<'_> {
         }
         let original = self.partner(hold).filter(|partner| hold.replaces(partner));
         if let Some(original) = &original {
-            // The replacement of a hold was certified with no regard to that deadline, so confirming the hold can't bring it in.
-            let summary = &self.book.summary;
-            let might_be_held = original.answer.verdict.expires_ms.is_some_and(|end_ms| summary.time_ms < end_ms);
-            if !(might_be_held && summary.rules.shortens_held_replacements()) {
+            let BookSummary { rules, time_ms, .. } = self.book.summary;
+            let might_be_held = original.answer.verdict.expires_ms.is_some_and(|end_ms| time_ms < end_ms);
+            if !(might_be_held && rules.shortens_held_replacements()) || rules.originals_bind_replacements() {
                 self.check_release(original, !spared).map_err(|(reason, _)| reason)?;
             }
             self.await_orders(permissions.author, original)?;

@@ -5,10 +5,11 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Bundle;
-use chimera_ops::{Held, Offer, Reason};
+use chimera_ops::{Held, Offer, PoolRules, Reason};
 use jiff::civil::Date;
 use smallvec::{SmallVec, smallvec};
 
+use crate::policy::policies::unmet_minimum;
 use crate::pools::Pools;
 use crate::pools::change::UNKNOWN_POOL;
 use crate::state::side::Side;
@@ -30,13 +31,7 @@ impl Side {
             self.summary.v2.policies.get(pool)?.broken_rule(bundle, numbers.len(), stay, now_ms)
         });
         let offer = bundle.offer_at(position);
-        broken.or_else(|| {
-            self.unmet_consent(
-                numbers.iter().copied().filter(|pool| offer.is_none() || !is_off_sale(pool)),
-                offer,
-                now_ms,
-            )
-        })
+        broken.or_else(|| self.unmet_consent(numbers.iter().copied().filter(|pool| !is_off_sale(pool)), offer, now_ms))
     }
 
     /// An offer counts only if each of the pools lists its signer, or an account could sign its own deadline.
@@ -46,7 +41,7 @@ impl Side {
         offer: Option<&Offer>,
         now_ms: u64,
     ) -> Option<Reason> {
-        let agrees = |pool| match self.summary.v2.policies.get(pool).and_then(|own| own.rules.offer_keys.as_ref()) {
+        let agrees = |pool| match self.terms_of(pool).and_then(|rules| rules.offer_keys.as_ref()) {
             Some(keys) => offer.is_some_and(|offer| keys.contains(&offer.signer)),
             None => offer.is_none(),
         };
@@ -60,7 +55,12 @@ impl Side {
     pub fn unmet_minimum(&self, holds: &[Held<Var>]) -> Option<Reason> {
         let numbers = Short::from_iter(holds.iter().map(|held| held.pool.0 as u32));
         let mut stays = numbers.iter().zip(stays(&self.pools, &numbers));
-        stays.find_map(|(&pool, stay)| self.summary.v2.policies.get(pool)?.unmet_minimum(numbers.len(), || stay))
+        stays.find_map(|(&pool, stay)| unmet_minimum(self.terms_of(pool)?, numbers.len(), || stay))
+    }
+
+    /// A pool's rules, or what is left of them if it is retired.
+    fn terms_of(&self, pool: u32) -> Option<&PoolRules> {
+        self.summary.v2.policies.get(pool).map(|policy| &policy.rules).or_else(|| self.summary.last_terms.get(pool))
     }
 }
 

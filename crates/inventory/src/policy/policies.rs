@@ -61,14 +61,8 @@ impl Policy {
             .stop_sell
             .then_some(Reason::StopSell)
             .or(ended)
-            .or_else(|| self.unmet_minimum(pools, nights))
+            .or_else(|| unmet_minimum(&self.rules, pools, nights))
             .or(overlong)
-    }
-
-    /// For an option of so many `pools`, which has this one in a stay of so many `nights`.
-    pub fn unmet_minimum(&self, pools: usize, nights: impl FnOnce() -> usize) -> Option<Reason> {
-        let few = self.rules.min_pools.is_some_and(|least| pools < least.into()).then_some(Reason::MinPools);
-        few.or_else(|| self.rules.min_nights.is_some_and(|least| nights() < least.into()).then_some(Reason::MinNights))
     }
 
     /// The work of hiding the closed units from a booking, if the pool's free ones have this many runs.
@@ -91,6 +85,12 @@ impl Policy {
         };
         CLOSED_RANGES.allows(closed.runs().len()).then_some(closed)
     }
+}
+
+/// For an option of so many `pools`, which has one with these rules in a stay of so many `nights`.
+pub fn unmet_minimum(rules: &PoolRules, pools: usize, nights: impl FnOnce() -> usize) -> Option<Reason> {
+    let few = rules.min_pools.is_some_and(|least| pools < least.into()).then_some(Reason::MinPools);
+    few.or_else(|| rules.min_nights.is_some_and(|least| nights() < least.into()).then_some(Reason::MinNights))
 }
 
 /// See [`chimera_ops::Grounds::rules`].

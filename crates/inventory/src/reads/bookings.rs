@@ -49,7 +49,7 @@ impl Inventory {
         let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
         let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
         let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
-        let booking = found.booking(records);
+        let (booking, mut expires_ms) = (found.booking(records), None);
         if let Some((hold, .., BookingState::Held)) = booking
             && let Some(hold) = Live::at(records, hold, committed.records.end)
         {
@@ -61,13 +61,14 @@ impl Inventory {
             if ends().any(|hold| now_ms.is_some_and(|now_ms| hold.is_overdue(now_ms))) {
                 return only(BookingState::Pending);
             }
+            expires_ms = hold.expires_ms(original.as_ref());
         }
         match booking {
             _ if is_pending => only(BookingState::Pending),
             Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
-                expires_ms: answer.verdict.expires_ms.filter(|_| state == BookingState::Held),
+                expires_ms,
                 cancel_until_ms: (answer.trailer.cancel_until.iter())
                     .filter(|(leg, _)| answer.holds.iter().any(|held| held.leg == *leg))
                     .map(|(_, until_ms)| until_ms.0)

@@ -21,8 +21,8 @@ pub struct Found {
     released: Vec<(Ordinal, Ordinal, u8)>,
     /// For each amendment, its own ordinal and the booking, in order.
     amended: Vec<(Ordinal, Ordinal)>,
-    /// For each extension, the hold and its new deadline.
-    extended: Vec<(Ordinal, u64)>,
+    /// For each extension, its own ordinal, the hold and its new deadline.
+    extended: Vec<(Ordinal, Ordinal, u64)>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -47,9 +47,9 @@ impl Found {
         own.filter_map(|&(at, _)| Some((at, records.amended(at)?)))
     }
 
-    /// The deadlines that extensions have given a hold, in no order.
-    pub fn extensions(&self, hold: Ordinal) -> impl Iterator<Item = u64> {
-        self.extended.iter().filter(move |(of, _)| *of == hold).map(|&(_, until_ms)| until_ms)
+    /// The deadlines that extensions have given a hold, in no order, each after the ordinal of its record.
+    pub fn extensions(&self, hold: Ordinal) -> impl Iterator<Item = (Ordinal, u64)> {
+        self.extended.iter().filter(move |(_, of, _)| *of == hold).map(|&(at, _, until_ms)| (at, until_ms))
     }
 
     /// The booking that the name belongs to as it is amended or extended, less the legs that it has released, and its state.
@@ -57,7 +57,8 @@ impl Found {
         let (ordinal, head) = self.first.as_ref().filter(|(_, head)| head.role == Role::Booking)?;
         let (mut answer, released) = (records.answer(*ordinal)?, self.released_legs(*ordinal));
         self.amendments(records, *ordinal).for_each(|(_, amended)| amended.apply_to(&mut answer));
-        answer.verdict.expires_ms = self.extensions(*ordinal).max().or(answer.verdict.expires_ms);
+        answer.verdict.expires_ms =
+            self.extensions(*ordinal).map(|(_, until_ms)| until_ms).max().or(answer.verdict.expires_ms);
         if released != 0 {
             answer.holds.retain(|held| released >> held.leg & 1 == 0);
         }
@@ -83,7 +84,7 @@ impl Records {
                 Role::Amended(booking) => {
                     found.amended.insert(found.amended.partition_point(|&(at, _)| at < ordinal), (ordinal, booking.0))
                 }
-                Role::Extended(hold, _) => found.extended.push((hold.0, head.hold_until.0)),
+                Role::Extended(hold, _) => found.extended.push((ordinal, hold.0, head.hold_until.0)),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }

@@ -56,10 +56,26 @@ impl Live {
         marked.map(|label| (Reason::Marked, label.leg)).or_else(late)
     }
 
-    /// When it expires, or else when the first of its legs can no longer be released.
-    pub fn replaceable_until_ms(&self) -> Option<u64> {
-        let deadlines = self.answer.trailer.cancel_until.iter().filter(|(leg, _)| self.released >> leg & 1 == 0);
-        if self.hold_until.0 > 0 { Some(self.hold_until.0) } else { deadlines.map(|(_, until_ms)| until_ms.0).min() }
+    /// The first deadline for cancelling one of these `legs`. It doesn't bind a hold.
+    pub fn first_deadline_ms(&self, legs: u8) -> Option<u64> {
+        let is_meant = |(leg, _): &&(u8, Var)| (legs & !self.released) >> leg & 1 == 1;
+        self.answer.trailer.cancel_until.iter().filter(is_meant).map(|(_, until_ms)| until_ms.0).min()
+    }
+
+    /// When it expires, or else when the first of these `legs` can no longer be released.
+    pub fn releasable_until_ms(&self, legs: u8) -> Option<u64> {
+        if self.hold_until.0 > 0 { Some(self.hold_until.0) } else { self.first_deadline_ms(legs) }
+    }
+
+    /// For a held replacement: until when its original allows it to be confirmed.
+    pub fn allowed_until_ms(&self, original: &Live) -> Option<u64> {
+        original.releasable_until_ms(!self.answer.trailer.legs.spared)
+    }
+
+    /// The deadline of a hold. A replacement that was made under older rules may have been given more than its original allows.
+    pub fn expires_ms(&self, original: Option<&Live>) -> Option<u64> {
+        let allowed_ms = original.and_then(|original| self.allowed_until_ms(original));
+        Some(self.hold_until.0.min(allowed_ms.unwrap_or(u64::MAX))).filter(|_| self.hold_until.0 > 0)
     }
 
     /// Why its other replacements allow none now. It `stands` on beside one that is held.

@@ -66,6 +66,7 @@ impl Side {
             self.summary.kept_pages.remove_mut(&page);
             pools_of(page).for_each(|pool| self.summary.v2.private_pools.set(pool, false));
             pools_of(page).for_each(|pool| self.summary.holders.forget(pool));
+            pools_of(page).for_each(|pool| self.summary.last_terms.forget(pool));
         }
         if first == 0 {
             self.summary.v2.clearing.informed_ms = self.informed_ms(bookings);
@@ -120,6 +121,9 @@ impl Side {
         }
         if let Some(pool) = pool {
             self.pools.retire(pool);
+            if rules.keeps_last_terms() {
+                self.summary.last_terms.note(pool, self.summary.v2.policies.get_or_default(pool).rules);
+            }
             self.summary.v2.policies.set(pool, Default::default());
             self.summary.doubtful_units.remove_mut(&pool);
             self.summary.later_closures.forget(pool);

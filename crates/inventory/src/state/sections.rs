@@ -30,6 +30,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "heard" => heard,
     "kept_pages" => kept_pages,
     "later_closures" => later_closures,
+    "last_terms" => last_terms,
     "mending" => mending,
     "newcomers" => newcomers,
     "next_to_leave" => next_to_leave,

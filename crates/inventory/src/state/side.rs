@@ -19,6 +19,7 @@ use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
 use crate::policy::holders::Holders;
+use crate::policy::last_terms::LastTerms;
 use crate::policy::later_closures::LaterClosures;
 use crate::policy::mending::Mending;
 use crate::policy::openings::Openings;
@@ -129,6 +130,7 @@ pub struct SideSummary {
     pub restoring: Option<Restoring>,
     /// By page of pools, when a new booking last got units of a retired one.
     pub kept_pages: Tree<u32, u64>,
+    pub last_terms: LastTerms,
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub later_closures: LaterClosures,
@@ -228,6 +230,7 @@ impl Side {
             runs_sent_home: 0,
             tombstones: Tombstones::default(),
             kept_pages: Tree::default(),
+            last_terms: LastTerms::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
             pauses: Pauses::default(),

@@ -28,6 +28,7 @@ impl Side {
         (self.pools.bytes() + self.keys.bytes() + outboxes + sending) as u64
             + trees
             + self.summary.pulled.bytes()
+            + self.summary.last_terms.bytes()
             + restoring
     }
 

@@ -2,7 +2,7 @@
 
 use chimera_inventory::{Audience, LAPSE_WAIT_MS, View};
 use chimera_ops::*;
-use chimera_types::Application;
+use chimera_types::{Application, Rules};
 use serde_json::{Value, json};
 
 use crate::capping::{capped_world, restore_all};
@@ -150,4 +150,17 @@ fn a_recovery_restores_it_if_every_ledger_has_seen_it_proven() {
         disaster.kept.main().commit(vec![]);
         assert_eq!(["kept", "lost"].map(|key| disaster.kept.main().state(key)), [BookingState::Expired; 2]);
     }
+}
+
+#[test]
+fn a_hold_of_rules_1_has_no_time_of_booking_and_counts_from_its_first_extension() {
+    let mut world = World::stocked_under(Rules::V1);
+    world.send(hold("a"));
+    world.set_rules(Rules::LATEST);
+    let first = world.send(extend("e", "a", 60_000));
+    let until_ms = first.time_ms.map(|time_ms| time_ms + 60_000);
+    assert_eq!((first.effect, first.expires_ms), (Some(Effect::Extended), until_ms));
+    world.main().time_ms += 9_000;
+    assert_eq!(world.send(extend("more", "a", 60_001)).expires_ms, until_ms.map(|time_ms| time_ms + 1));
+    assert_eq!(world.send(extend("again", "a", 60_001)).effect, Some(Effect::Unchanged));
 }

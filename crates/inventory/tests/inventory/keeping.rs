@@ -233,3 +233,22 @@ fn kept_units_stay_booked_through_an_outage_whatever_becomes_of_the_replacement(
     assert_eq!([chain.state("a"), chain.state("b")], [BookingState::Booked, BookingState::Unknown]);
     assert_eq!(units(&world.send(rebook("b", "a", json!({}), 5))), [[0], [5]]);
 }
+
+#[test]
+fn a_retired_night_keeps_its_minimum_stay() {
+    let nights = ["room/2027-07-14", "room/2027-07-15", "room/2027-07-16"];
+    for (rule, reason) in [("min_nights", Reason::MinNights), ("min_pools", Reason::MinPools)] {
+        let (mut world, mut stay) = (capped_world(), trip("a", 1));
+        nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-9", "hotel+rail"));
+        set_rules(&mut world, &nights[..1], json!({rule: 2}));
+        stay["legs"][0]["pools"] = json!(nights);
+        world.send(stay);
+        // A second retirement finds no rules any more.
+        for key in ["r", "again"] {
+            world.send(json!({"op": "retire", "key": key, "ledger": "hotel", "pools": nights[..1]}));
+        }
+        restore_all(&mut world);
+        assert_eq!(refusal(&mut world, rebook("b", "a", json!({"pools": nights[..1]}), 5)), (reason, 0));
+        assert_eq!(world.send(rebook("c", "a", json!({"pools": nights[..2]}), 5)).reason, None);
+    }
+}

@@ -158,13 +158,13 @@ fn a_hold_that_keeps_a_leg_is_extended_unless_it_took_a_new_offer() {
 #[test]
 fn a_retired_night_neither_bars_nor_waives_the_offer_for_a_shorter_stay() {
     let nights = ["first", "second", "third"];
-    for kept in [&nights[..1], &nights[..2]] {
+    for (kept, retired) in [(1, 1), (2, 1), (2, 3)].map(|(kept, retired)| (&nights[..kept], &nights[..retired])) {
         let (mut world, mut stay) = (World::stocked(), trip("a", 1));
         nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-3", "hotel+rail"));
         set_rules(&mut world, &nights, json!({"offer_keys": [secret(SIGNER).identity()]}));
         stay["legs"][0]["pools"] = json!(nights);
         world.send(offered(stay, 1, |_| {}));
-        world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": ["first"]}));
+        world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": retired}));
         let cut = |key| rebook(key, "a", json!({"pools": kept}), 5);
         let mut strange = cut("strange");
         strange["legs"][0]["offer"] = sign(quote(&strange, &strange["legs"][0], 2), SIGNER + 1);

@@ -140,7 +140,8 @@ fn a_held_replacement_is_certified_only_until_its_original_expires() {
         let first = world.send(with(stay("a", &[0]), "hold_ms", first_ms));
         let second = world.send(change("b", &[1], "a", 500));
         let expires_ms = if is_cut_short { first.expires_ms } else { second.time_ms.map(|time_ms| time_ms + 500) };
-        assert_eq!([second.expires_ms, world.main().app.read_booking(ACCOUNT, "b").expires_ms], [expires_ms; 2]);
+        assert_eq!(second.expires_ms, expires_ms);
+        assert_eq!(world.main().app.read_booking(ACCOUNT, "b").expires_ms, expires_ms.min(first.expires_ms));
     }
 }
 
@@ -159,17 +160,60 @@ fn a_held_replacement_can_be_confirmed_until_it_expires_though_its_original_has_
     }
 }
 
-#[test]
-fn confirming_a_hold_takes_no_time_from_its_held_replacement() {
-    let mut world = World::stocked();
-    let deadline = world.main().time_ms + 100;
+/// Under these rules `a` is held with a deadline for cancelling, which this returns. `b` would replace it, and `a` is confirmed.
+fn confirmed_beside(rules: Rules, deadline_in_ms: u64, b: Value) -> (World, u64) {
+    let mut world = World::stocked_under(rules);
+    let deadline = world.main().time_ms + deadline_in_ms;
     crate::pulling::set_rules(&mut world, &["room"], json!({"cancel_until_ms": deadline}));
     world.send(with(stay("a", &[0]), "hold_ms", 900));
-    let expires_ms = world.send(change("b", &[1], "a", 500)).expires_ms.unwrap();
+    assert_eq!(world.send(with(b, "hold_ms", 500)).reason, None);
     assert_eq!(world.send(amend("confirm", "x", "a")).effect, Some(Effect::Confirmed));
-    world.main().time_ms = expires_ms - 10;
-    for late in [amend("cancel", "n", "a"), with(stay("c", &[2]), "replaces", "a")] {
-        assert_eq!(world.send(late).reason, Some(Reason::CancelUntilMs));
+    (world, deadline)
+}
+
+#[test]
+fn confirming_a_hold_cancels_a_replacement_that_would_outlast_its_deadline() {
+    for deadline_in_ms in [0, 100] {
+        let (mut world, _) = confirmed_beside(Rules::LATEST, deadline_in_ms, change("b", &[1], "a", 500));
+        assert_eq!(states(&mut world), [BookingState::Booked, BookingState::Cancelled]);
+        assert_eq!(world.send(amend("confirm", "y", "b")).reason, Some(Reason::Cancelled));
+        assert_eq!(booked(&mut world), ["0", "0"]);
     }
-    assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
+}
+
+#[test]
+fn confirming_a_hold_takes_no_time_from_any_other_replacement() {
+    let keeps_the_room = crate::keeping::rebook("b", "a", json!({}), 5);
+    for (deadline_in_ms, b) in [(800, change("b", &[1], "a", 500)), (0, keeps_the_room)] {
+        let (mut world, _) = confirmed_beside(Rules::LATEST, deadline_in_ms, b);
+        world.main().time_ms = world.main().app.read_booking(ACCOUNT, "b").expires_ms.unwrap() - 2;
+        assert_eq!(world.send(amend("confirm", "y", "b")).effect, Some(Effect::Confirmed));
+    }
+}
+
+/// What a read, an attestation and an extension say of `b`'s deadline.
+fn deadlines_of_b(world: &mut World) -> [Option<u64>; 3] {
+    let [attested, extended] =
+        [amend("attest", "t", "b"), crate::extending::extend("e", "b", 600)].map(|op| world.send(op).expires_ms);
+    [world.main().app.read_booking(ACCOUNT, "b").expires_ms, attested, extended]
+}
+
+#[test]
+fn a_replacement_that_rules_4_left_beside_a_confirmed_hold_is_bound_by_its_deadline() {
+    for (rules, reason) in [(Rules::V4, None), (Rules::V5, Some(Reason::CancelUntilMs))] {
+        let (mut world, deadline) = confirmed_beside(Rules::V4, 100, change("b", &[1], "a", 500));
+        world.set_rules(rules);
+        assert_eq!(deadlines_of_b(&mut world) == [Some(deadline); 3], rules == Rules::V5);
+        world.main().time_ms = deadline;
+        assert_eq!(world.send(amend("confirm", "y", "b")).reason, reason);
+    }
+}
+
+#[test]
+fn a_replacement_of_rules_3_is_shown_to_end_with_its_original() {
+    let mut world = World::stocked_under(Rules::V3);
+    let first = world.send(with(stay("a", &[0]), "hold_ms", 100));
+    world.send(change("b", &[1], "a", 500));
+    world.set_rules(Rules::LATEST);
+    assert_eq!(deadlines_of_b(&mut world), [first.expires_ms; 3]);
 }

@@ -17,4 +17,20 @@ impl Rules {
     pub fn offers_outlast_retired_pools(self) -> bool {
         self >= Rules::V5
     }
+
+    /// A confirmed hold's deadline for cancelling binds its held replacement, and answers show what an original allows.
+    /// Before, such a replacement could be confirmed for as long as the original might have stayed a hold.
+    pub fn originals_bind_replacements(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// A hold of rules 1, whose record has no time, is extended. Before, its time counted from 1970.
+    pub fn extends_undated_holds(self) -> bool {
+        self >= Rules::V5
+    }
+
+    /// A retired pool keeps the rules that judge a part of a leg. Before, they went with all of its others.
+    pub fn keeps_last_terms(self) -> bool {
+        self >= Rules::V5
+    }
 }
