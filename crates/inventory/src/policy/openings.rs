@@ -20,7 +20,7 @@ pub struct Openings {
     /// Each with the epoch of the set that decided its opening. A mirror has 0 there.
     pub sides: Tree<PartitionId, Epoch>,
     known: Tree<(String, PartitionId), ()>,
-    /// How many sides each account has opened.
+    /// How many sides each account has opened, since they have been shared out.
     pub counts: Tree<String, u32>,
     /// `None` stands for those of the genesis.
     pub partners: Option<Partners>,

@@ -15,8 +15,11 @@ use crate::channels::Item;
 use crate::policy::authority::Account;
 use crate::state::side::Side;
 
-/// Accounts leave this many sides to the operator.
-const OPERATOR_SIDES: usize = SIDES_MAX / 8;
+/// Accounts leave this many sides to the operator, and so many before they were [shared out](Side::has_room_for).
+const OPERATOR_SIDES: usize = SIDES_MAX / 32;
+const OPERATOR_SIDES_BEFORE: usize = SIDES_MAX / 8;
+/// The last sides go only in even shares.
+const RATIONED_SIDES: usize = SIDES_MAX / 4;
 
 /// Fails with the first reason that applies.
 pub fn first_refusal(refusals: impl IntoIterator<Item = (bool, Reason)>) -> Result<(), Reason> {
@@ -47,18 +50,30 @@ impl Side {
 
     /// Why the operator, or else this account, may not open a partition.
     pub fn check_opening(&self, partition: PartitionId, account: Option<&str>) -> Result<(), Reason> {
-        let openings = &self.summary.openings;
-        let opened = account.and_then(|account| openings.counts.get(account)).copied().unwrap_or(0);
-        let room = if account.is_some() { SIDES_MAX - OPERATOR_SIDES } else { SIDES_MAX };
         let standing = account.and_then(|name| self.summary.authority.accounts.get(name));
         let refusals = [
             (self.disallowed(partition).is_some(), Reason::NotAllowed),
             (standing.is_some_and(|account| account.suspended), Reason::AccountSuspended),
             // The gateway has yet to learn of an addition.
             (!self.is_next(partition), Reason::Busy),
-            (openings.sides.size() >= room || opened >= ACCOUNT_OPENINGS_MAX, Reason::TooManyPartitions),
+            (!self.has_room_for(account), Reason::TooManyPartitions),
         ];
         first_refusal(refusals)
+    }
+
+    /// No side closes, so what one account takes is lost to the others. Each may have two thirds of the unrationed sides that
+    /// the others have left, or else an even share of all that are free. So even all accounts together leave some for the next.
+    fn has_room_for(&self, account: Option<&str>) -> bool {
+        let openings = &self.summary.openings;
+        let free = SIDES_MAX.saturating_sub(openings.sides.size());
+        let Some(account) = account else { return free > 0 };
+        let own = openings.counts.get(account).copied().unwrap_or(0);
+        if !self.summary.rules.shares_out_openings() {
+            return free > OPERATOR_SIDES_BEFORE && own < ACCOUNT_OPENINGS_MAX;
+        }
+        let accounts = self.summary.authority.accounts.values().filter(|one| !one.identities.is_empty());
+        let (own, parties) = (own as usize, accounts.count() + 1);
+        free > OPERATOR_SIDES && (own < 2 * free.saturating_sub(RATIONED_SIDES) || own * parties < free)
     }
 
     /// Opens a side, unless it is open or can't be. That takes no consent, so callers [check](Side::check_opening) first,
@@ -154,5 +169,75 @@ impl Side {
     pub fn open_side_like(&self, partition: PartitionId) -> Option<PartitionId> {
         let mut sides = self.summary.openings.sides.range(partition.with_serial(0)..=partition.with_serial(u64::MAX));
         sides.next_back().map(|(&side, _)| side)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{
+        Card, GENESIS_FORMAT, Genesis, Ledger, Network, Rules, Secret, SetId, Validator, ValidatorSet,
+    };
+
+    use super::*;
+    use crate::Config;
+
+    const LEDGERS: LedgerId = 15;
+
+    /// The base chain of ledger 0, whose accounts have numbers for names.
+    fn base_chain(rules: Rules, accounts: usize) -> Side {
+        let secret = Secret::from_seed([1; 32]);
+        let card = Card::new("v".into(), "r".into(), "v:1".into(), &secret);
+        let ledger = |ledger: LedgerId| {
+            let (id, validators) = (SetId { ledger, epoch: 0 }, vec![Validator { card: card.clone(), weight: 1 }]);
+            let set = ValidatorSet { id, validators, min_margin: 1, require_overlap: false }.into();
+            Ledger { name: format!("l{ledger:02}"), operator: secret.identity(), accounts: Default::default(), set }
+        };
+        let genesis = Genesis {
+            format: GENESIS_FORMAT,
+            name: "many".into(),
+            ledgers: (0..LEDGERS).map(ledger).collect(),
+            partitions: (0..LEDGERS).map(|ledger| vec![ledger]).collect(),
+            round_trips_ms: Default::default(),
+        };
+        let network = Network::new(genesis).unwrap();
+        let mut side = Side::new(&network, network.base_chain(0), 0, &Config::in_memory());
+        side.upgrade(rules).unwrap();
+        (0..accounts).for_each(|account| admit(&mut side, account));
+        side
+    }
+
+    fn admit(side: &mut Side, name: usize) {
+        let account = Account { identities: side.summary.authority.operators.clone(), ..Account::default() };
+        Arc::make_mut(&mut side.summary.authority).accounts.insert(name.to_string(), account);
+    }
+
+    fn unopened(side: &Side) -> Vec<PartitionId> {
+        let members = |bits: u32| Vec::from_iter((0..LEDGERS).filter(|ledger| (2 * bits + 1) >> ledger & 1 == 1));
+        let all = (1..1 << (LEDGERS - 1)).filter_map(|bits| PartitionId::opened(&members(bits), 0));
+        all.filter(|&partition| side.has_yet_to_open(partition)).collect()
+    }
+
+    fn take_all(side: &mut Side, account: usize) -> usize {
+        unopened(side).into_iter().take_while(|&next| side.open_for(&account.to_string(), next).is_ok()).count()
+    }
+
+    #[test]
+    fn accounts_that_open_all_they_can_leave_some_for_each_other_for_later_ones_and_for_the_operator() {
+        let mut side = base_chain(Rules::LATEST, 20);
+        let taken = Vec::from_iter((0..20).map(|account| take_all(&mut side, account)));
+        assert!(taken[0] == SIDES_MAX / 2 && taken.iter().all(|&count| count >= 20), "{taken:?}");
+        for account in 20..30 {
+            admit(&mut side, account);
+            assert!(take_all(&mut side, account) >= 10);
+        }
+        assert_eq!(side.check_opening(unopened(&side)[0], None), Ok(()));
+    }
+
+    #[test]
+    fn a_ledger_whose_openings_were_used_up_has_some_for_every_account_after_the_upgrade() {
+        let mut side = base_chain(Rules::V4, 3);
+        assert_eq!([0, 1, 2].map(|account| take_all(&mut side, account)), [2_048, 1_536, 0]);
+        side.upgrade(Rules::V5).unwrap();
+        assert_eq!([0, 1, 2].map(|account| take_all(&mut side, account)), [103, 82, 66]);
     }
 }

@@ -41,6 +41,10 @@ impl Side {
                 channel.peer_sets.iter().for_each(|sets| self.note_addition(peer, sets.ledgers(), channel.is_open));
             }
         }
+        if rules.shares_out_openings() && !old.shares_out_openings() {
+            // Others may have left next to nothing, of which an account that has long been in use needs its share too.
+            self.summary.openings.counts = Default::default();
+        }
         if rules.voters_check_imports() && !old.voters_check_imports() {
             self.upgrade_channels();
         }
