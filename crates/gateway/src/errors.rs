@@ -47,10 +47,6 @@ pub fn lacks_addition() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, message)
 }
 
-pub fn too_many_unopened() -> OpError {
-    OpError::new(ErrorCode::Overloaded, "this gateway awaits too many partitions that no ledger has opened")
-}
-
 pub fn unopened(ledger: &str) -> OpError {
     OpError::invalid(
         "partition",

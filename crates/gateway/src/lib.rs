@@ -48,6 +48,7 @@ mod spanning;
 
 mod growth;
 mod http;
+mod introduction;
 mod service;
 
 mod archive;

@@ -24,3 +24,22 @@ fn a_first_booking_opens_nothing_while_suspended_and_pulls_nothing_beyond_its_li
     assert_eq!(ask(&net, 0, bundle("limited", "air+hotel"))["status"], "refused");
     assert_eq!([free_at_home(&net, "air"), free_at_home(&net, "hotel")], [100, 100]);
 }
+
+#[test]
+fn writes_to_a_thousand_combinations_that_never_open_keep_no_first_booking_out() {
+    let others = ["p0", "p1", "p2", "p3", "p4", "p5", "p6", "p7", "p8"];
+    let net =
+        up_with(&format!("name,region,air,bus,hotel,rail,{}\na,eu-west{}", others.join(","), ",1".repeat(13)), "1");
+    operate(&net, "air", json!({"op": "leave_partner", "key": "x", "ledger": "air", "partner": "rail"}));
+    let (manifest, between) = (net.manifest(), [&["bus", "hotel"], &others[..]].concat());
+    let send = |request: Value| post_to(&manifest.gateways[0].url, &manifest.token, &request).unwrap();
+    for bits in (0..1_u32 << 11).filter(|bits| bits.count_ones() <= 6).take(1_024) {
+        let chosen = (0..11).filter(|at| bits >> at & 1 == 1).map(|at| format!("{}+", between[at]));
+        let partition = format!("air+{}rail", String::from_iter(chosen));
+        send(json!({"op": "cancel", "key": "c", "partition": partition, "booking": "b", "wait_ms": 0}));
+    }
+    let mut first = bundle("first", "bus+hotel");
+    first["wait_ms"] = json!(60_000);
+    assert_ne!(send(first)["error"]["code"], "overloaded");
+    book(&net, "first", "bus+hotel");
+}

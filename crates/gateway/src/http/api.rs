@@ -22,7 +22,7 @@ pub struct Api {
     pub registry: Registry,
     pub pending_keys: PendingKeys,
     pub pressure: Pressure,
-    /// For the reads of several partitions.
+    /// For the reads of several partitions, and the writes whose partition has yet to open.
     pub spanning: Gates,
     /// The streams' doors count their time from here.
     pub started: Instant,

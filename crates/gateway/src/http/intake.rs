@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use chimera_ops::limits::{KEY_BYTES_MAX, OPERATION_BYTES_MAX};
 use chimera_ops::{ErrorCode, OpError, Operation, PoolNames, Request, Role, ledger_named};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
-use super::caller::Caller;
 use super::tokens::Roles;
 use super::vetting::{Checks, vet};
 use crate::batcher::Write;
@@ -19,13 +18,16 @@ use crate::queries::{Query, Read};
 use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
-use crate::spanning;
 use crate::workflows::Workflow;
+use crate::{introduction, spanning};
 use chimera_admission::{BULKY_WORK_MIN, Client, Door, Gate, Glance, Rank};
+
+/// What a write counts while its partition has yet to open. That makes room for 2,000.
+const UNOPENED_WORK: u64 = 250;
 
 /// Takes some requests of one client, and hands them over together.
 pub struct Intake<'a> {
-    api: &'a Api,
+    api: &'a Arc<Api>,
     client: Client,
     shared: &'a Shared,
     router: &'a Arc<Router>,
@@ -54,10 +56,14 @@ struct Bucket {
 }
 
 impl<'a> Intake<'a> {
-    pub fn new(api: &'a Api, caller: &'a Caller, mailbox: &'a Arc<Mailbox>, scratch: &'a mut Scratch) -> Intake<'a> {
+    pub fn new(
+        api: &'a Arc<Api>,
+        (roles, client): (&'a Roles, Client),
+        mailbox: &'a Arc<Mailbox>,
+        scratch: &'a mut Scratch,
+    ) -> Intake<'a> {
         let network = api.shared.network();
         scratch.full.clear();
-        let Caller { ref roles, client, .. } = *caller;
         Intake {
             api,
             client,
@@ -169,11 +175,13 @@ impl<'a> Intake<'a> {
             return Ok(());
         };
         match operator {
-            None => self.router.follow_for_write(partition)?,
+            None if !self.router.follow_for_write(partition)? => {
+                return self.write_once_open(partition, request.clone(), json, reply);
+            }
             Some(_) if partition.is_opened() && !self.shared.runs(partition) => {
                 return self.span(request.clone(), (1, json.len() as u64), reply);
             }
-            Some(_) => {}
+            _ => {}
         }
         let gate = self.gate(partition, operator, op);
         // Under overload most are refused, and hashing their names first would only add to it.
@@ -231,6 +239,33 @@ impl<'a> Intake<'a> {
             }
             _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
         }
+        Ok(())
+    }
+
+    /// Has the base chains open the partition, and then takes the write again.
+    fn write_once_open(
+        &self,
+        partition: PartitionId,
+        mut request: Request,
+        json: &[u8],
+        reply: Reply,
+    ) -> Result<(), OpError> {
+        let gate = &self.api.spanning.writes;
+        let permit = gate.admit(self.client, UNOPENED_WORK, json.len() as u64).ok_or_else(errors::overloaded)?;
+        let (api, roles, client, json) = (self.api.clone(), self.roles.clone(), self.client, json.to_vec());
+        let until = self.received + Duration::from_millis(request.wait_ms());
+        tokio::spawn(async move {
+            let opening = introduction::await_following(&api.shared, partition, until).await;
+            drop(permit);
+            request.wait_ms = Some(until.saturating_duration_since(Instant::now()).as_millis() as u64);
+            let (mailbox, Label { line, class, .. }) = (reply.mailbox.clone(), reply.label);
+            let mut scratch = Scratch::default();
+            let mut intake = Intake::new(&api, (&roles, client), &mailbox, &mut scratch);
+            if let Err(error) = opening.and_then(|()| intake.write(&request, &json, reply)) {
+                intake.refuse(line, class, request.op.key(), error);
+            }
+            intake.dispatch();
+        });
         Ok(())
     }
 

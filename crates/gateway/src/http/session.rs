@@ -43,7 +43,8 @@ impl Session {
     /// Hands over the lines that `read` gives to the intake. It numbers them with the counter.
     pub fn take(&mut self, read: impl FnOnce(&mut Intake, &mut u64)) {
         self.renew_roles();
-        let mut intake = Intake::new(&self.api, &self.caller, &self.mailbox, &mut self.scratch);
+        let mut intake =
+            Intake::new(&self.api, (&self.caller.roles, self.caller.client), &self.mailbox, &mut self.scratch);
         read(&mut intake, &mut self.received);
         intake.dispatch();
     }

@@ -70,21 +70,20 @@ impl Router {
         self.shared.node().inspect(|node| node.follow(partition));
     }
 
-    /// Has a gateway follow the partition of a write, which may be about to open it.
-    pub fn follow_for_write(&self, partition: PartitionId) -> Result<(), OpError> {
+    /// Has a gateway follow the partition of a write, which may be about to open it. Returns false if a base chain must
+    /// open it first.
+    pub fn follow_for_write(&self, partition: PartitionId) -> Result<bool, OpError> {
         if !partition.is_opened() || self.shared.runs(partition) {
-            return Ok(());
+            return Ok(true);
         } else if !self.routes.expect(partition) {
-            // If the base chains open it, a repeat finds it followed.
-            self.shared.seek_introduction(partition, &self.shared.network());
-            return Err(errors::too_many_unopened());
+            return Ok(false);
         }
         self.shared.node().inspect(|node| node.expect(partition));
         if !self.shared.runs(partition) {
             self.routes.confirm(partition);
             return Err(self.not_ready(partition));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// A party's gates in the partition, if that is ready for it, or only just opening.

@@ -7,7 +7,8 @@ use parking_lot::{Mutex, RwLock};
 
 use super::route::Route;
 
-/// Of the partitions that a gateway follows for a write alone, so that invented ones can't use up its memory.
+/// Of the partitions that a gateway follows for a write alone. Each leaves a route and a folder, so invented ones count for
+/// good. Following ahead only saves a first booking a round trip.
 const UNCONFIRMED_MAX: usize = 1_024;
 
 /// The lists only grow, so looking up a listed partition takes no lock.

@@ -78,7 +78,7 @@ impl Read {
         let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
         if is_open || self.awaits_introduction.is_some() {
             let since = *self.awaits_introduction.get_or_insert_with(Instant::now);
-            return match self.seek_introduction(since, view) {
+            return match crate::introduction::pursue(view.shared, view.network, self.home, since) {
                 Ok(()) => Progress::Wait(Read { is_fresh: true, ..self }),
                 Err(error) => Progress::Answer(Answer::error(None, error)),
             };
@@ -106,17 +106,6 @@ impl Read {
                 self.ask_base_chain(|| answer.clone()).unwrap_or_else(|| Progress::Answer(answer.into()))
             }
         }
-    }
-
-    fn seek_introduction(&self, since: Instant, view: ReadView) -> Result<(), OpError> {
-        if let Some((ledger, reason)) = view.shared.introductions.refusal_since(self.home, since) {
-            let (ledger, partition) = (&view.network.ledger(ledger).name, view.network.partition_name(self.home));
-            return Err(errors::not_opened(ledger, &partition, reason));
-        }
-        if !view.shared.seek_introduction(self.home, view.network) {
-            return Err(shut_out(view.shared, self.home));
-        }
-        Ok(())
     }
 
     /// The answer of a partition that holds nothing.
