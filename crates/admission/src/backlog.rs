@@ -2,8 +2,8 @@
 //!
 //! A burst or a change of leader makes a queue that goes away by itself, and is waited out. Overload makes one that stays
 //! while more keeps coming. Whoever has waited long by then is turned away, and the partition counts as *crowded*: its gate
-//! admits little more than the window, so that the rest of the crowd has its answer at once. Clients take turns, so only
-//! those that cause the load wait long.
+//! admits little more than the window, so that the rest of the crowd has its answer at once. Clients take turns, and one
+//! that has less than its share of the window is never turned away.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -11,13 +11,11 @@ use std::sync::Arc;
 
 use crate::Client;
 use crate::gate::{Gate, WORK_IN_FLIGHT_MAX};
-use crate::window::{Sent, Window};
+use crate::window::{STALLED_FROM_MS, Sent, Window};
 
 /// How long a booking may wait while others finish and more arrive.
 const WAIT_MAX_MS: u64 = 250;
-/// A wait that no change of leader explains.
-const STALLED_FROM_MS: u64 = 4_000;
-/// What is admitted then: about 50 bookings.
+/// What a stalled partition admits: about 50 bookings.
 const STALLED_WORK: u64 = 600;
 /// A crowded partition's queue is one in this many parts of its window.
 const WINDOWS_PER_QUEUE: u64 = 16;
@@ -72,8 +70,12 @@ impl<T> Backlog<T> {
             self.last_came_ms = self.window.served_ms(now_ms);
         }
         let is_late = |waiting: &mut Waiting<T>| self.last_came_ms > waiting.came_ms + WAIT_MAX_MS;
-        self.queues.retain(|_, queue| {
-            turned_away.extend(std::iter::from_fn(|| queue.pop_front_if(is_late)).map(|waiting| waiting.item));
+        let window = self.window.work(self.crowded_until_ms.is_some());
+        self.queues.retain(|&client, queue| {
+            // Full validators commit in lumps, so it may have had no turn yet. All such clients together fit in one window.
+            if !self.gate.is_within_share(client, window) {
+                turned_away.extend(std::iter::from_fn(|| queue.pop_front_if(is_late)).map(|waiting| waiting.item));
+            }
             !queue.is_empty()
         });
         if has_refused || !turned_away.is_empty() {
@@ -223,6 +225,17 @@ mod tests {
         let offered = |now_ms| [if now_ms >= 10_000 { 4_000 } else { 100 }, 150];
         let [_, neighbour] = serve_for((30, TRIP_MS), offered, |_| 400);
         assert_eq!(neighbour.turned_away, 0);
+    }
+
+    #[test]
+    fn so_it_does_a_light_client_while_the_validators_commit_in_lumps() {
+        for lump_ms in [400, 800, 1_200] {
+            let offered = |now_ms| [500, u64::from(now_ms % 200 == 0)];
+            let [crowd, light] =
+                serve_for((30, TRIP_MS), offered, |now_ms| if now_ms % lump_ms == 0 { 600 } else { 0 });
+            assert!(crowd.turned_away > 0 && light.longest_from(0) < 5_000, "{} ms", light.longest_from(0));
+            assert_eq!(light.turned_away, 0, "every {lump_ms} ms");
+        }
     }
 
     #[test]

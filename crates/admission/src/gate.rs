@@ -105,14 +105,18 @@ impl Gate {
     /// of the room however full the gate is, so all together get at most twice the room.
     pub fn refuses(&self, client: Client) -> bool {
         let room = self.room.load(Relaxed);
-        let has_its_share = || self.work_of(client).load(Relaxed) * self.sharers.load(Relaxed) >= room;
         let work = self.active.work.load(Relaxed);
-        let refuses = (work >= room && (work >= self.limit.load(Relaxed) || has_its_share()))
+        let refuses = (work >= room && (work >= self.limit.load(Relaxed) || !self.is_within_share(client, room)))
             || self.active.bytes.load(Relaxed) >= BYTES_IN_FLIGHT_MAX;
         if refuses && !self.refused.load(Relaxed) {
             self.refused.store(true, Relaxed);
         }
         refuses
+    }
+
+    /// Whether its active work is less than an even share of this much.
+    pub(crate) fn is_within_share(&self, client: Client, work: u64) -> bool {
+        self.work_of(client).load(Relaxed) * self.sharers.load(Relaxed) < work
     }
 
     /// Admits while there is any room, so that the largest operation has the same chance as the smallest.

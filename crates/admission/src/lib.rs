@@ -15,6 +15,7 @@ mod door;
 mod gate;
 mod glance;
 mod keys;
+mod turns;
 mod window;
 
 pub use backlog::{Backlog, Release};

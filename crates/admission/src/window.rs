@@ -18,6 +18,8 @@ const SPARE_MS: u64 = 2_000;
 /// only as much above the quickest batch as full blocks need.
 pub(crate) const TARGET_MS: u64 = 650;
 const CROWDED_SLACK_MS: u64 = 400;
+/// A wait that no change of leader explains.
+pub(crate) const STALLED_FROM_MS: u64 = 4_000;
 /// The quickest batch is that of the last one or two such spans without overload.
 const QUICKEST_SPAN_MS: u64 = 10_000;
 /// A longer time in which nothing finishes is a stall, and says nothing about load.
