@@ -1,6 +1,8 @@
 //! Combinations that nobody has set up, on a network whose genesis has only base chains.
 
 mod common;
+#[path = "openings/outcomes.rs"]
+mod outcomes;
 #[path = "openings/reads.rs"]
 mod reads;
 #[path = "openings/refusals.rs"]

@@ -16,7 +16,7 @@ use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Transit};
 
-use self::repeats::Repeats;
+pub use self::repeats::Repeats;
 pub use self::write::{Pulling, Vetted, Write};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};

@@ -12,7 +12,7 @@ use super::write::Write;
 const REMEMBERED_MAX: usize = 1 << 17;
 
 #[derive(Default)]
-pub(super) struct Repeats {
+pub struct Repeats {
     /// Each one's batch, which may be gone, and its position there.
     places: HashMap<u64, (Hash, usize)>,
     /// The keys of those that have since taken effect, of which their clients know nothing yet.

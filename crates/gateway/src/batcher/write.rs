@@ -47,6 +47,12 @@ pub struct Vetted {
 pub struct Pulling {
     pub seniority: Seniority,
     pub begun: Instant,
+    /// When it was first worked on. Until then it has only waited for older ones.
+    pub first_turn: Option<Instant>,
+    /// Keeps other bookings from counting on the units that it has pulled, for as long as it is held.
+    pub promised: Option<Box<dyn Send + Sync>>,
+    /// A base chain has refused it units that seemed free there.
+    pub is_rebuffed: bool,
     pub rounds: usize,
     pub pulls: u32,
     /// By partition, the read that it began when it first came there.
@@ -79,6 +85,9 @@ impl Pulling {
         Pulling {
             seniority,
             begun: Instant::now(),
+            first_turn: None,
+            promised: None,
+            is_rebuffed: false,
             rounds,
             pulls,
             reads,

@@ -1,14 +1,15 @@
 //! Shares out a partition's thread among the tasks that are due. A search can take many milliseconds, and thousands may wait.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// After this much work, the thread sees to its blocks, reads and other bookings before it goes on.
 pub const SLICE: Duration = Duration::from_millis(5);
 
-/// Those that have cost the least go first, and otherwise those that have been due the longest.
+/// Those that have cost the least go first, and otherwise the oldest. So a task that comes back for its next step goes
+/// before all that have yet to begin, and its time from first turn to outcome doesn't grow with their number.
 pub struct Agenda<T> {
-    due: BTreeMap<(usize, u64), T>,
+    due: BTreeMap<(usize, Instant, u64), T>,
     arrivals: u64,
 }
 
@@ -19,9 +20,9 @@ impl<T> Default for Agenda<T> {
 }
 
 impl<T> Agenda<T> {
-    pub fn push(&mut self, cost: usize, task: T) {
+    pub fn push(&mut self, (cost, begun): (usize, Instant), task: T) {
         self.arrivals += 1;
-        self.due.insert((cost, self.arrivals), task);
+        self.due.insert((cost, begun, self.arrivals), task);
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -38,5 +39,21 @@ impl<T> Agenda<T> {
 
     pub fn into_tasks(self) -> impl Iterator<Item = T> {
         self.due.into_values()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_task_takes_all_of_its_steps_before_a_crowd_takes_any() {
+        let (mut agenda, start) = (Agenda::default(), Instant::now());
+        let rank = |task| (0, start + Duration::from_millis(task));
+        (0..1_000).for_each(|task| agenda.push(rank(task), task));
+        for _step in 0..5 {
+            assert_eq!(agenda.pop(), Some(0));
+            agenda.push(rank(0), 0);
+        }
     }
 }

@@ -11,6 +11,7 @@ mod first_use;
 mod forecast;
 mod gains;
 mod introducing;
+mod promises;
 mod quick;
 mod quota;
 mod sender;
@@ -29,17 +30,18 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use self::agenda::{Agenda, SLICE};
 use self::gains::Gains;
+use self::promises::Promises;
 use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
-use crate::batcher::Write;
+use crate::batcher::{Repeats, Write};
 use crate::errors;
 use crate::shared::{Shared, batch_signer};
 use crate::view::Context;
 
 /// How often tasks that wait are looked at for their time's sake.
 const REVIEW_INTERVAL_MS: u64 = 25;
-/// A booking is tried for this long even if its client doesn't wait, and after that only while it does.
+/// A booking is tried for this long from its first turn even if its client doesn't wait, and after that only while it does.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// While more than this many wait in a partition, none outlasts that. Each takes room that others need to pull.
 const CROWD: usize = 256;
@@ -50,6 +52,9 @@ pub struct Pulls {
     /// The account's, and the operators' for their amendments.
     senders: [BTreeMap<LedgerId, Sender>; 2],
     gains: Gains,
+    promises: Promises,
+    /// Has the keys of the tasks that were given up, so that their repeats are let in.
+    repeats: Repeats,
     declarer: declaring::Declarer,
     introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
@@ -96,11 +101,13 @@ impl Pulls {
         let (Some(bundle), app) = (write.command.body.bundle_mut(), context.replica.app()) else { return Some(write) };
         let Some(advice) = app.advice_for(bundle) else { return Some(write) };
         bundle.advice = Some(advice.into());
-        let fits = || plan(bundle, (&app.own_supply(account, bundle), &Headrooms::default()), &[], 0).is_ok();
+        let own = || self.promises.spare(context.partition, &bundle.pools, app.own_supply(account, bundle));
+        let fits = || plan(bundle, (&own(), &Headrooms::default()), &[], 0).is_ok();
         // A task finds that out too, when its turn comes.
         let is_known_to_fit =
             if may_compete(bundle) { self.screened < SLICE && timed(&mut self.screened, fits) } else { fits() };
-        if is_known_to_fit {
+        // A repeat that has its answer doesn't queue behind those that have none.
+        if is_known_to_fit || (write.operator.is_none() && app.is_foregone(account, &write.command.key)) {
             return Some(write);
         }
         self.begin(write, Reason::SoldOut, context);
@@ -117,12 +124,13 @@ impl Pulls {
 
     pub fn enqueue(&mut self, mut task: Box<PullTask>, context: &Context) {
         task.write.wait_ms += context.now_ms;
-        self.due.push(task.searches(), task);
+        self.due.push(task.rank(), task);
     }
 
     fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
         let senders = &mut self.senders[usize::from(task.write.operator.is_some())];
-        let progress = task.advance(senders, &mut self.gains, peers, context);
+        task.pulling().first_turn.get_or_insert_with(Instant::now);
+        let progress = task.advance(senders, (&mut self.gains, &mut self.promises), peers, context);
         if !matches!(progress, Progress::Wait) {
             task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
         }
@@ -166,17 +174,22 @@ impl Pulls {
 
     /// Makes every task due, and answers those whose time is over.
     fn review(&mut self, context: &mut Context) {
-        self.waiting.drain(..).for_each(|mut task| self.due.push(task.searches(), task));
+        self.waiting.drain(..).for_each(|mut task| self.due.push(task.rank(), task));
+        self.promises.forget_ended();
         let is_crowded = self.due.len() > CROWD;
         self.due.retain(|task| {
-            let is_old = task.pulling().begun.elapsed() >= PATIENCE;
+            let is_old = task.pulling().first_turn.is_some_and(|first| first.elapsed() >= PATIENCE);
             let PullTask { write, home, .. } = &mut **task;
             // The booking goes on, as one does that is in a batch.
             let is_over = write.wait_ms <= context.now_ms || (is_old && is_crowded);
             if let Some(reply) = write.reply.take_if(|_| is_over) {
                 context.answer(reply, write.pending(context.network, *home));
             }
-            !is_old || write.reply.is_some()
+            let goes_on = !is_old || write.reply.is_some();
+            if !goes_on {
+                self.repeats.keep_key_of(write);
+            }
+            goes_on
         });
     }
 

@@ -5,10 +5,12 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_inventory::{Headrooms, Holdings, Plan, plan};
+use chimera_inventory::{Headrooms, Holdings, Plan, Supply, plan};
+use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Reason};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, PartitionId};
 
+use super::promises::Promises;
 use super::sender::DARK_AFTER_MS;
 use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step};
@@ -42,11 +44,12 @@ impl PullTask {
     }
 
     /// At home: pulls if the base chains have all that the booking lacks, and otherwise looks everywhere.
-    pub(super) fn pull_from_bases(&mut self, peers: Peers, context: &Context) {
+    pub(super) fn pull_from_bases(&mut self, promises: &mut Promises, peers: Peers, context: &Context) {
         let (app, account) = (context.replica.app(), &self.write.account(context));
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
         let goes_ahead = pullable.len() == context.ledgers().len() && self.may_go_ahead(context);
-        let planned = plan(self.bundle(), (&own, &Headrooms::default()), &Vec::from_iter(pullable), 0);
+        let (own, pullable) = (promises.spare(self.home, &self.bundle().pools, own), Vec::from_iter(pullable));
+        let planned = plan(self.bundle(), (&own, &Headrooms::default()), &pullable, 0);
         let is_plain = !app.names_capped_pool(self.bundle())
             && !self.is_foregone(context)
             && !app.is_hopeless(account, self.bundle(), &Holdings::new())
@@ -61,13 +64,34 @@ impl PullTask {
             }
             Some(plan) if context.replica.is_joint() => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
-                self.pull(plan)
+                self.pull(plan, &pullable, promises)
             }
             _ => self.seek_units(peers, context),
         }
     }
 
-    pub(super) fn pull(&mut self, plan: Plan) {
+    /// At home. It pulls nothing while the pulls of other bookings may leave one of its legs without units.
+    pub(super) fn pull(&mut self, plan: Plan, pullable: &[(PartitionId, Supply)], promises: &mut Promises) {
+        let needs = plan.iter().flat_map(|(&(source, _), needs)| needs.iter().map(move |need| (source, need)));
+        let wanted =
+            Vec::from_iter(needs.flat_map(|(source, need)| {
+                need.pools.iter().map(move |&pool| (source, pool, usize::from(need.count)))
+            }));
+        let pools = &self.bundle().pools;
+        let is_spoken_for = |&(source, pool, count): &(PartitionId, _, usize)| {
+            let promised = promises.count(source, pool);
+            let all =
+                pullable.iter().filter(|(place, _)| *place == source).flat_map(|(_, all)| all.iter().zip(pools.iter()));
+            let mut free = all.filter(|(_, own)| **own == PoolRef::Digest(pool));
+            promised > 0 && free.all(|(units, _)| units.len() < promised + count)
+        };
+        if wanted.iter().any(is_spoken_for) {
+            return self.next_round(Step::SeekUnits);
+        }
+        let home = self.home;
+        let arriving = Vec::from_iter(wanted.iter().map(|&(_, pool, count)| promises.make(home, pool, count)));
+        self.pulling().promised = Some(Box::new(arriving));
+        self.round.asked = wanted.into_iter().map(|(source, pool, count)| promises.make(source, pool, count)).collect();
         self.round.along = Some((plan.len(), Vec::new()));
         self.steps.push((self.home, Step::SendAlong));
         let ask = |((source, ledger), needs)| (source, Step::Ask(ledger, Ask::Units(needs)));
@@ -75,11 +99,13 @@ impl PullTask {
     }
 
     pub(super) fn send_along(&mut self) {
+        self.round.asked.clear();
         let (refused, awaited) = self.round.along.take().unwrap_or_default();
         if refused == 0 && !awaited.is_empty() {
             self.pulling().awaited = awaited;
             return self.advise(true);
         }
+        self.pulling().promised = None;
         self.next_round(Step::SeekUnits);
         self.steps.extend(awaited.into_iter().map(|transit| (transit.to, Step::Await(transit))));
     }

@@ -12,6 +12,7 @@ use chimera_ops::{Ask, CountQuery, OpError, OperatorPull, Pull, Reason, Seniorit
 use chimera_types::{Alias, Hash, Height, LedgerId, PartitionId, Transit};
 
 use super::gains::{Gains, Watch};
+use super::promises::{Promise, Promises};
 use super::sender::{DARK_AFTER_MS, Heard, Sender, Ticket};
 use super::strangers::is_opening;
 use crate::batcher::{Pulling, Write};
@@ -33,7 +34,7 @@ pub struct PullTask {
     pub(super) until: Instant,
     /// It goes no further.
     pub(super) end: Option<Progress>,
-    has_rival_legs: bool,
+    pub(super) has_rival_legs: bool,
     /// What the base chains that it has visited call its partition.
     aliases: BTreeMap<LedgerId, Alias>,
 }
@@ -53,6 +54,10 @@ pub(super) struct Round {
     pub heard: BTreeSet<(PartitionId, LedgerId)>,
     /// The booking's shared pools, as their base chains list them, and all that those had sent to its partition.
     pub listings: BTreeMap<LedgerId, (BTreeMap<PoolDigest, Listing>, Transit)>,
+    /// The partitions that may have units of each of those, by the same look.
+    pub holders: BTreeMap<(LedgerId, PoolDigest), Vec<PartitionId>>,
+    /// What its unanswered pulls will take from their sources.
+    pub asked: Vec<Promise>,
     pub pullable: BTreeMap<PartitionId, Supply>,
     pub possible: BTreeMap<PartitionId, Supply>,
     pub transits: Vec<(usize, Transit)>,
@@ -101,6 +106,7 @@ pub(super) enum Step {
     Watch(LedgerId),
     Ask(LedgerId, Ask),
     Hear(LedgerId, Ticket),
+    HearRecall(LedgerId, Ticket),
     /// Waits for the answer to a pull of quota for these pools.
     Count(LedgerId, Vec<PoolDigest>, Ticket),
     DateCounts(LedgerId),
@@ -140,7 +146,7 @@ impl PullTask {
         let lot = Hash::of("chimera/2/lot", &write.command.key);
         let seniority =
             Seniority { since_ms: context.wall_ms, lot: u64::from_le_bytes(std::array::from_fn(|at| lot.0[at])) };
-        write.pulling.get_or_insert_with(|| Pulling::new(seniority).into());
+        write.pulling.get_or_insert_with(|| Pulling::new(seniority).into()).promised = None;
         write.names.lengthen(&mut write.command.body);
         let has_rival_legs = write.command.body.bundle().is_some_and(has_rival_legs);
         let (steps, round) = Default::default();
@@ -174,9 +180,9 @@ impl PullTask {
         self.write.pulling.as_mut().expect("a task's write is pulling")
     }
 
-    /// How many rounds it has begun that may need a costly search. An ordinary booking has none.
-    pub(super) fn searches(&mut self) -> usize {
-        if self.has_rival_legs { self.pulling().rounds } else { 0 }
+    /// How many rounds it has begun that may need a costly search, of which an ordinary booking has none, and when it came.
+    pub(super) fn rank(&mut self) -> (usize, Instant) {
+        (if self.has_rival_legs { self.pulling().rounds } else { 0 }, self.pulling().begun)
     }
 
     /// Has another round follow the steps that are laid out from here on.
@@ -232,8 +238,9 @@ impl PullTask {
         for ledger in ledgers {
             let is_served = |&source: &PartitionId| {
                 source.is_opened()
-                    && (is_operator || context.shared.sides.strangers(source).is_empty())
-                    && !context.shared.health.is_turned_away_from(source)
+                    && (is_operator
+                        || (context.shared.sides.strangers(source).is_empty()
+                            && !context.shared.health.is_turned_away_from(source)))
             };
             let opened = Vec::from_iter(peers(ledger).iter().copied().filter(is_served).map(|source| (source, ledger)));
             self.round.sources.extend(&opened);
@@ -259,7 +266,7 @@ impl PullTask {
     pub fn advance(
         &mut self,
         senders: &mut Senders,
-        gains: &mut Gains,
+        (gains, promises): (&mut Gains, &mut Promises),
         peers: Peers,
         context: &mut Context,
     ) -> Progress {
@@ -288,7 +295,7 @@ impl PullTask {
             match step {
                 Step::SeekUnits if self.pulling().rounds == 1 => self.glance_at_bases(peers, context),
                 Step::Glance(ledger) if can_pull(senders, ledger, context) => self.glance(ledger, context),
-                Step::PullFromBases => self.pull_from_bases(peers, context),
+                Step::PullFromBases => self.pull_from_bases(promises, peers, context),
                 Step::SeekUnits => self.seek_units(peers, context),
                 Step::SendAlong => self.send_along(),
                 Step::SendAhead => self.send_ahead(context),
@@ -303,12 +310,18 @@ impl PullTask {
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
                     self.round.watches.extend(pools.map(|&pool| ((context.partition, pool), gains.watch(pool))))
                 }
-                Step::Decide => self.decide(peers, context),
+                Step::Decide => self.decide(promises, peers, context),
                 Step::Forecast => self.note_forecast(),
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
                 Step::Hear(ledger, ticket) => {
                     ticket.get().into_iter().for_each(|own| self.hear_of_units(ledger, own, context))
                 }
+                // A later round finds the units on the base chain.
+                Step::HearRecall(ledger, ticket) => ticket
+                    .get()
+                    .filter(|own| own.result.is_err())
+                    .into_iter()
+                    .for_each(|own| self.hear(ledger, own, context)),
                 Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),
                 Step::DateCounts(ledger) => self.date_counts(ledger, context),
                 Step::HearTally(ledger, ticket) => {
@@ -336,6 +349,7 @@ impl PullTask {
         match *step {
             Step::Pause(until) => now < until,
             Step::Hear(ledger, ref ticket)
+            | Step::HearRecall(ledger, ref ticket)
             | Step::HearTally(ledger, ref ticket)
             | Step::Count(ledger, _, ref ticket)
                 if ticket.get().is_none() =>
@@ -431,8 +445,8 @@ impl PullTask {
             Ask::Units(_) | Ask::Pools(_) => Step::Hear(ledger, ticket),
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
-            // A later round finds the units on the base chain.
-            Ask::Recall(..) | Ask::Aliases(_) => return,
+            Ask::Recall(..) => Step::HearRecall(ledger, ticket),
+            Ask::Aliases(_) => return,
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();

@@ -12,6 +12,7 @@ use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
 
+use super::promises::Promises;
 use super::sender::Heard;
 use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step, holders};
@@ -50,6 +51,7 @@ impl PullTask {
         let (app, home) = (context.replica.app(), self.home);
         let listings = app.listings(self.bundle(), home);
         let holders = holders(ledger, listings.keys(), context);
+        self.round.holders.extend(listings.keys().map(|&pool| ((ledger, pool), app.holders(ledger, &pool))));
         self.round.listings.insert(ledger, (listings, app.sent_so_far(ledger, home)));
         self.keep_to_holders(ledger, &holders, context);
         let Round { sources, closed, .. } = &mut self.round;
@@ -66,7 +68,11 @@ impl PullTask {
             let Some((listings, sent)) = self.round.listings.get(&ledger) else { continue };
             let lacking = listings.iter().filter(|(pool, _)| lacking.contains(pool));
             if lacking.clone().any(|(_, listing)| needed(listing)) {
-                let untold = Vec::from_iter(lacking.filter(|(_, listing)| !listing.is_told).map(|(&pool, _)| pool));
+                // A mirror takes every partition for told of a pool from before rules 4.
+                let is_all_here = context.replica.app().received_so_far(ledger, sent.from) >= sent.count;
+                let untold = Vec::from_iter(
+                    lacking.filter(|(_, listing)| is_all_here || !listing.is_told).map(|(&pool, _)| pool),
+                );
                 steps.push(match untold.is_empty() {
                     true => (sent.from, (self.home, Step::Await(*sent))),
                     false => (sent.from, (sent.from, Step::Ask(ledger, Ask::Pools(untold)))),
@@ -87,6 +93,7 @@ impl PullTask {
     /// A sibling's units come by way of the base chain.
     pub(super) fn hear_of_units(&mut self, ledger: LedgerId, heard: &Heard, context: &Context) {
         self.round.along.iter_mut().for_each(|(open, _)| *open = open.saturating_sub(heard.result.is_ok().into()));
+        self.pulling().is_rebuffed |= heard.result.is_err() && context.partition == context.network.base_chain(ledger);
         let stop = heard.result.ok().map(|transit| (transit.to, ledger));
         let stop = stop.filter(|stop| self.round.followed.contains(stop));
         self.steps.extend(stop.map(|(base, _)| (base, Step::FollowOn(ledger))));
@@ -135,7 +142,7 @@ impl PullTask {
     }
 
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
-    pub(super) fn decide(&mut self, peers: Peers, context: &mut Context) {
+    pub(super) fn decide(&mut self, promises: &mut Promises, peers: Peers, context: &mut Context) {
         let account = &self.write.account(context);
         if self.write.operator.is_none() && is_opening(context) {
             return self.open_and_pull(peers, context);
@@ -146,14 +153,20 @@ impl PullTask {
         let own = context.replica.app().own_supply(account, self.bundle());
         let (attempt, pullable) = (self.pulling().rounds - 1, Vec::from_iter(std::mem::take(&mut self.round.pullable)));
         let headrooms = self.headrooms(context);
-        match plan(self.bundle(), (&own, &headrooms), &pullable, attempt) {
+        // A sibling's free units may be those that its own bookings have just pulled.
+        let is_base = |(source, _): &&(PartitionId, Supply)| context.network.ledgers_of(*source).len() == 1;
+        let bases = Vec::from_iter(pullable.iter().filter(is_base).cloned());
+        let tries_bases = !(self.pulling().is_rebuffed || bases.is_empty() || self.has_rival_legs);
+        let spare = promises.spare(self.home, &self.bundle().pools, own.clone());
+        let from_bases = tries_bases.then(|| plan(self.bundle(), (&spare, &headrooms), &bases, attempt).ok()).flatten();
+        match from_bases.map_or_else(|| plan(self.bundle(), (&own, &headrooms), &pullable, attempt), Ok) {
             Ok(plan) if plan.is_empty() => self.advise(true),
             // Only its own partition judges the rules, before units are pulled in vain.
             Ok(_) if self.fetch_policies(|pool| pool.may_bar, context) => {}
             Ok(plan) => {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
-                self.pull(plan);
+                self.pull(plan, &pullable, promises);
             }
             Err(_) => self.refuse_unless_in_doubt(own, context),
         }
@@ -174,8 +187,12 @@ impl PullTask {
         let mut unseen: Supply = vec![Units::default(); own.len()];
         let (mut of_silent, mut surveyed) = (Vec::new(), Vec::new());
         for &ledger in context.ledgers() {
-            let sources = sources_of(ledger, &silent);
-            for at in app.shared_pools(self.bundle(), ledger).into_iter().filter(|_| !sources.is_empty()) {
+            for at in app.shared_pools(self.bundle(), ledger) {
+                let mut sources = sources_of(ledger, &silent);
+                sources.retain(|&source| self.may_hold(source, (ledger, at), context));
+                if sources.is_empty() {
+                    continue;
+                }
                 match self.is_exhausted_in(&sources, (ledger, at), context) {
                     true => surveyed.extend(sources.iter().filter(|source| !source.is_opened())),
                     false => of_silent.push(at),
@@ -215,6 +232,10 @@ impl PullTask {
             (_, Err(reason)) => self.doubt(reason, []),
             _ => self.doubt(Reason::Unsettled, unsettled.keys().copied()),
         }
+        // Only a block can tell whether an operator's key has an answer already. If it has none, the write is put off.
+        if self.write.operator.is_some() && self.write.put_off.is_none() && self.pulling().rounds > 1 {
+            return self.advise(true);
+        }
         self.next_round(Step::SeekUnits);
         self.recall_from(&silent, context);
         let may_confirm = |source: &_| self.round.followed.contains(source) && !self.round.suspects.contains(source);
@@ -226,6 +247,13 @@ impl PullTask {
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
         self.steps.extend(waits);
+    }
+
+    /// Whether a source may have units of the pool at this position. Validators survey a pool only in its own holders.
+    fn may_hold(&mut self, source: PartitionId, (ledger, at): (LedgerId, usize), context: &Context) -> bool {
+        let PoolRef::Digest(pool) = self.bundle().pools[at] else { return true };
+        source == context.network.base_chain(ledger)
+            || self.round.holders.get(&(ledger, pool)).is_none_or(|holders| holders.contains(&source))
     }
 
     /// Has the base chains recall what validators have found for sale in these sources.
