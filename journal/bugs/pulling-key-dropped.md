@@ -1,0 +1,7 @@
+# A pending booking's repeat was overloaded
+
+- **Found by** a tester (a model), with `pending-pull-is-overloaded`.
+- **Cause.** A task that was given up dropped its key.
+- **Fix.** The key is kept, as in the batcher. `Write::fail` still drops one.
+- **Test.** Only the script so far.
+- **Cost.** Up to 131,072 more keys in a partition.
