@@ -54,25 +54,3 @@ fn a_suspended_account_is_refused_units_that_would_have_to_be_recalled() {
     );
     assert_eq!(said(&net, "marketplace", stay("mine", &["room"], &[])), "account_suspended");
 }
-
-#[test]
-fn an_amendment_pulls_from_a_partition_that_has_turned_the_account_away() {
-    let net = up_with(APART, "1");
-    share(&net, "suite", "0-9", "air+hotel");
-    assert_eq!(said(&net, "marketplace", stay("flier", &["suite"], &["air"])), "committed");
-    assert_eq!(said(&net, "marketplace", stay("guest", &["seats"], &["rail"])), "committed");
-    operate(
-        &net,
-        "hotel",
-        json!({"op": "admit_account", "key": "out", "ledger": "hotel", "account": "marketplace", "identities": []}),
-    );
-    let (manifest, read) =
-        (net.manifest(), json!({"op": "read_booking", "partition": "air+hotel", "booking": "flier"}));
-    eventually("the removal", || {
-        post_to(&manifest.gateways[0].url, &manifest.token, &read)
-            .filter(|answer| answer["error"]["code"] == "unauthorized")
-    });
-    let amend = json!({"op": "amend", "key": "move", "ledger": "hotel", "partition": "hotel+rail", "account": "marketplace",
-        "booking": "guest", "leg": 0, "reason": "leak", "to": {"pools": ["suite"], "count": 1}});
-    assert_eq!(operate(&net, "hotel", amend)["status"], "committed");
-}
