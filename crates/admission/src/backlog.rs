@@ -5,13 +5,11 @@
 //! admits little more than the window, so that the rest of the crowd has its answer at once. Clients take turns, and one
 //! that has less than its share of the window is never turned away.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use crate::Client;
 use crate::gate::{Gate, WORK_IN_FLIGHT_MAX};
 use crate::window::{STALLED_FROM_MS, Sent, Window};
+use crate::{Client, Queues};
 
 /// How long a booking may wait while others finish and more arrive.
 const WAIT_MAX_MS: u64 = 250;
@@ -32,9 +30,7 @@ struct Waiting<T> {
 pub struct Backlog<T> {
     gate: Arc<Gate>,
     window: Window,
-    /// None is empty.
-    queues: BTreeMap<Client, VecDeque<Waiting<T>>>,
-    last_turn: Client,
+    queues: Queues<Waiting<T>>,
     /// By the window's clock.
     last_came_ms: u64,
     crowded_until_ms: Option<u64>,
@@ -50,13 +46,13 @@ pub struct Release<T> {
 impl<T> Backlog<T> {
     pub fn new(gate: Arc<Gate>) -> Backlog<T> {
         gate.set_room(WORK_IN_FLIGHT_MAX, true);
-        let (window, queues, last_turn, last_came_ms, crowded_until_ms, is_stalled) = Default::default();
-        Backlog { gate, window, queues, last_turn, last_came_ms, crowded_until_ms, is_stalled }
+        let (window, queues, last_came_ms, crowded_until_ms, is_stalled) = Default::default();
+        Backlog { gate, window, queues, last_came_ms, crowded_until_ms, is_stalled }
     }
 
     pub fn push(&mut self, client: Client, work: u64, item: T, now_ms: u64) {
         self.last_came_ms = self.window.served_ms(now_ms);
-        self.queues.entry(client).or_default().push_back(Waiting { item, work, came_ms: self.last_came_ms });
+        self.queues.push(client, Waiting { item, work, came_ms: self.last_came_ms });
     }
 
     /// Takes out what fits beside the batches `in_flight`, and what has waited too long. Then it sets the gate.
@@ -64,20 +60,16 @@ impl<T> Backlog<T> {
         let (mut work, oldest_ms) =
             in_flight.fold((0, now_ms), |(work, ms), sent| (work + sent.work, ms.min(sent.at_ms)));
         self.is_stalled = now_ms - oldest_ms > STALLED_FROM_MS;
-        let (mut admitted, mut turned_away) = (Vec::new(), Vec::new());
         let has_refused = self.gate.take_refused();
         if has_refused {
             self.last_came_ms = self.window.served_ms(now_ms);
         }
-        let is_late = |waiting: &mut Waiting<T>| self.last_came_ms > waiting.came_ms + WAIT_MAX_MS;
         let window = self.window.work(self.crowded_until_ms.is_some());
-        self.queues.retain(|&client, queue| {
-            // Full validators commit in lumps, so it may have had no turn yet. All such clients together fit in one window.
-            if !self.gate.is_within_share(client, window) {
-                turned_away.extend(std::iter::from_fn(|| queue.pop_front_if(is_late)).map(|waiting| waiting.item));
-            }
-            !queue.is_empty()
+        // Full validators commit in lumps, so a light client may have had no turn yet. All of those fit in one window.
+        let late = self.queues.take_late(|client, waiting| {
+            self.last_came_ms > waiting.came_ms + WAIT_MAX_MS && !self.gate.is_within_share(client, window)
         });
+        let (mut admitted, turned_away) = (Vec::new(), Vec::from_iter(late.into_iter().map(|waiting| waiting.item)));
         if has_refused || !turned_away.is_empty() {
             self.crowded_until_ms = Some(now_ms + CROWDED_FOR_MS);
         }
@@ -85,7 +77,7 @@ impl<T> Backlog<T> {
 
         let window = self.window.work(self.crowded_until_ms.is_some());
         while work < window
-            && let Some(waiting) = self.take_turn()
+            && let Some(waiting) = self.queues.pop()
         {
             work += waiting.work;
             admitted.push(waiting.item);
@@ -99,26 +91,9 @@ impl<T> Backlog<T> {
         Release { admitted, turned_away }
     }
 
-    fn take_turn(&mut self) -> Option<Waiting<T>> {
-        self.last_turn = *self.queues.range((Excluded(self.last_turn), Unbounded)).chain(&self.queues).next()?.0;
-        let queue = self.queues.get_mut(&self.last_turn)?;
-        let waiting = queue.pop_front();
-        if queue.is_empty() {
-            self.queues.remove(&self.last_turn);
-        }
-        waiting
-    }
-
     /// Takes out those whose clients won't wait any longer.
     pub fn withdraw(&mut self, is_over: impl Fn(&T) -> bool) -> Vec<T> {
-        let mut withdrawn = Vec::new();
-        for queue in self.queues.values_mut().filter(|queue| queue.iter().any(|waiting| is_over(&waiting.item))) {
-            let (over, rest): (VecDeque<_>, _) = queue.drain(..).partition(|waiting| is_over(&waiting.item));
-            withdrawn.extend(over.into_iter().map(|waiting| waiting.item));
-            *queue = rest;
-        }
-        self.queues.retain(|_, queue| !queue.is_empty());
-        withdrawn
+        self.queues.withdraw(|waiting| is_over(&waiting.item)).into_iter().map(|waiting| waiting.item).collect()
     }
 
     /// A batch with this `work` leaves, while so much is in flight `ahead` of it.

@@ -42,8 +42,6 @@ pub struct Gate {
     /// As much room again, for bookings while they wait for other partitions. Those can be many for as long as an outage lasts.
     aside: Usage,
     aside_room: u64,
-    /// Each client's active work. Most partitions' gates are never used.
-    clients: OnceLock<Box<[AtomicU64; CLIENTS]>>,
     operations: AtomicU64,
     refused: AtomicBool,
 }
@@ -52,6 +50,14 @@ pub struct Gate {
 struct Usage {
     work: AtomicU64,
     bytes: AtomicU64,
+    /// Each client's work. Most partitions' gates are never used.
+    clients: OnceLock<Box<[AtomicU64; CLIENTS]>>,
+}
+
+impl Usage {
+    fn work_of(&self, Client(number): Client) -> &AtomicU64 {
+        &self.clients.get_or_init(|| Box::new([const { AtomicU64::new(0) }; CLIENTS]))[usize::from(number)]
+    }
 }
 
 /// An operation's share of a gate, until it is dropped.
@@ -87,7 +93,7 @@ impl Default for Gate {
 
 impl Gate {
     pub fn with_room(work: u64) -> Gate {
-        let (active, aside, clients, operations, refused) = Default::default();
+        let (active, aside, operations, refused) = Default::default();
         Gate {
             room: work.into(),
             limit: (2 * work).into(),
@@ -95,7 +101,6 @@ impl Gate {
             active,
             aside,
             aside_room: work,
-            clients,
             operations,
             refused,
         }
@@ -116,7 +121,7 @@ impl Gate {
 
     /// Whether its active work is less than an even share of this much.
     pub(crate) fn is_within_share(&self, client: Client, work: u64) -> bool {
-        self.work_of(client).load(Relaxed) * self.sharers.load(Relaxed) < work
+        self.active.work_of(client).load(Relaxed) * self.sharers.load(Relaxed) < work
     }
 
     /// Admits while there is any room, so that the largest operation has the same chance as the smallest.
@@ -139,7 +144,7 @@ impl Gate {
     pub(crate) fn set_room(&self, work: u64, has_shares: bool) {
         self.limit.store(if has_shares { 2 * self.aside_room } else { work }, Relaxed);
         self.room.store(work, Relaxed);
-        if let Some(clients) = self.clients.get() {
+        if let Some(clients) = self.active.clients.get() {
             let busy = clients.iter().filter(|work| work.load(Relaxed) > 0).count();
             self.sharers.store(busy.max(1) as u64, Relaxed);
         }
@@ -148,10 +153,6 @@ impl Gate {
     /// Whether it has refused anybody since the last call.
     pub(crate) fn take_refused(&self) -> bool {
         self.refused.swap(false, Relaxed)
-    }
-
-    fn work_of(&self, Client(number): Client) -> &AtomicU64 {
-        &self.clients.get_or_init(|| Box::new([const { AtomicU64::new(0) }; CLIENTS]))[usize::from(number)]
     }
 }
 
@@ -174,10 +175,13 @@ impl Permit {
         self.change(self.work.min(work), self.is_aside);
     }
 
-    /// Leaves its room to others until it resumes, and returns whether it has found room to wait.
+    /// Leaves its room to others until it resumes, and returns whether it has found room to wait. There too each client may
+    /// have its even share, however much the others have.
     pub fn step_aside(&mut self) -> bool {
-        let Usage { work, bytes } = &self.gate.aside;
-        if work.load(Relaxed) < self.gate.aside_room && bytes.load(Relaxed) < BYTES_IN_FLIGHT_MAX {
+        let Gate { aside, aside_room, .. } = &*self.gate;
+        let has_its_share = aside.work_of(self.client).load(Relaxed) * CLIENTS as u64 >= *aside_room;
+        let bounds = if has_its_share { 1 } else { 2 };
+        if aside.work.load(Relaxed) < bounds * aside_room && aside.bytes.load(Relaxed) < bounds * BYTES_IN_FLIGHT_MAX {
             self.change(self.work, true);
         }
         self.is_aside
@@ -199,9 +203,7 @@ impl Permit {
         let usage = if self.is_aside { &self.gate.aside } else { &self.gate.active };
         apply(&usage.work, self.work, Relaxed);
         apply(&usage.bytes, self.bytes, Relaxed);
-        if !self.is_aside {
-            apply(self.gate.work_of(self.client), self.work, Relaxed);
-        }
+        apply(usage.work_of(self.client), self.work, Relaxed);
     }
 }
 
@@ -227,6 +229,17 @@ mod tests {
         assert_eq!((gate.in_flight(), fill(&gate, 1).len()), (1, 0));
         drop(large);
         assert_eq!((gate.in_flight(), fill(&gate, 0).len()), (0, 500));
+    }
+
+    #[test]
+    fn a_client_that_fills_the_room_aside_leaves_the_others_their_shares() {
+        let gate = Arc::<Gate>::default();
+        let fill = |client| {
+            let admit = || gate.admit(Client::numbered(client), 1_000, 0);
+            Vec::from_iter(std::iter::from_fn(|| admit().and_then(|mut own| own.step_aside().then_some(own))))
+        };
+        let permits = Vec::from_iter((0..1_000).map(fill));
+        assert_eq!((permits[0].len(), permits[1].len(), gate.in_flight()), (500, 8, 1_000));
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod door;
 mod gate;
 mod glance;
 mod keys;
+mod queues;
 mod turns;
 mod window;
 
@@ -24,6 +25,7 @@ pub use door::{Door, Pressure};
 pub use gate::{BULKY_WORK_MIN, FOLLOWER_WORK, Gate, Gates, Permit, WORK_IN_FLIGHT_MAX};
 pub use glance::Glance;
 pub use keys::{PendingKey, PendingKeys};
+pub use queues::Queues;
 pub use window::Sent;
 
 /// The order in which work is turned away.

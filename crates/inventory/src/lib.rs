@@ -53,7 +53,6 @@ pub use crate::evidence::weighing::{Restoration, Restored, weigh};
 pub use crate::executor::export::{Export, ExportVersion};
 pub use crate::inventory::Inventory;
 pub use crate::joint::headroom::Headrooms;
-pub use crate::joint::rivalry::may_compete;
 pub use crate::local::accusation::Accusation;
 pub use crate::local::import::IMPORT_TAG;
 pub use crate::local::recovery::{Approved, Recovery, Repair};

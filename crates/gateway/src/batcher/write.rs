@@ -47,8 +47,6 @@ pub struct Vetted {
 pub struct Pulling {
     pub seniority: Seniority,
     pub begun: Instant,
-    /// When it was first worked on. Until then it has only waited for older ones.
-    pub first_turn: Option<Instant>,
     /// Keeps other bookings from counting on the units that it has pulled, for as long as it is held.
     pub promised: Option<Box<dyn Send + Sync>>,
     /// A base chain has refused it units that seemed free there.
@@ -85,7 +83,6 @@ impl Pulling {
         Pulling {
             seniority,
             begun: Instant::now(),
-            first_turn: None,
             promised: None,
             is_rebuffed: false,
             rounds,
@@ -117,6 +114,11 @@ impl Write {
         self.command.body.account().map_or_else(own, |named| named.to_owned().into())
     }
 
+    /// Whether its key has an answer whatever units there are. No gateway is shown an operator's joint keys.
+    pub fn is_foregone(&self, context: &Context) -> bool {
+        self.operator.is_none() && context.replica.app().is_foregone(&self.account(context), &self.command.key)
+    }
+
     /// Its answer while it has no outcome in `partition`.
     pub fn pending(&self, network: &Network, partition: PartitionId) -> Answer {
         let Some(pulling) = &self.pulling else { return Answer::pending(network, partition, &self.command.key) };
@@ -131,10 +133,10 @@ impl Write {
         Some(self.permit.work()).filter(|&work| work <= BULKY_WORK_MIN)
     }
 
-    /// Whether it is a new booking that nothing has been done for.
+    /// Whether it is a new booking that nothing has been done for, nor promised by a `pending`.
     pub(super) fn waits_for_room(&self) -> bool {
         let is_fresh = self.put_off.is_none() && self.pulling.is_none() && self.ordinary_work().is_some();
-        is_fresh && self.books()
+        is_fresh && self.books() && self.reply.is_some()
     }
 
     pub(super) fn awaits_import(&self) -> bool {

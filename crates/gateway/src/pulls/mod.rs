@@ -24,11 +24,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use chimera_consensus::Output;
-use chimera_inventory::{Headrooms, may_compete, plan};
+use chimera_inventory::{Headrooms, has_rival_legs, plan};
 use chimera_ops::{OpError, Reason};
 use chimera_types::{LedgerId, Network, PartitionId};
 
-use self::agenda::{Agenda, SLICE};
+use self::agenda::{Agenda, Next, SLICE};
 use self::gains::Gains;
 use self::promises::Promises;
 use self::sender::Sender;
@@ -45,6 +45,16 @@ const REVIEW_INTERVAL_MS: u64 = 25;
 const PATIENCE: Duration = Duration::from_secs(6);
 /// While more than this many wait in a partition, none outlasts that. Each takes room that others need to pull.
 const CROWD: usize = 256;
+/// A newcomer that has waited this long while more keep coming is turned away. A burst is waited out.
+const TURN_WAIT_MAX_MS: u64 = 2_000;
+
+/// A booking that waits for its first turn. Nothing has been done for it, so it costs nothing while it waits.
+struct Newcomer {
+    write: Box<Write>,
+    /// It has been found not to fit.
+    lacks_units: bool,
+    came_ms: u64,
+}
 
 /// The tasks that are in one partition. While one is here, its write's `wait_ms` counts from the service's time 0.
 #[derive(Default)]
@@ -59,9 +69,13 @@ pub struct Pulls {
     introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
-    due: Agenda<Box<PullTask>>,
-    /// What searches for new bookings have taken since the last turn.
+    due: Agenda<Box<PullTask>, Newcomer>,
+    /// What new bookings have taken since the last turn, by searches or by being found not to fit.
     screened: Duration,
+    /// When the last newcomer came.
+    last_came_ms: u64,
+    /// Something has happened that a task may wait for.
+    has_news: bool,
     next_review_ms: u64,
     forwarded: Vec<(PartitionId, Box<PullTask>)>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
@@ -78,6 +92,12 @@ fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
 
 fn fail(write: Write, error: OpError, context: &mut Context) {
     write.fail(error).into_iter().for_each(|(reply, answer)| context.answer(reply, answer));
+}
+
+fn advise(write: &mut Write, context: &Context) {
+    if let Some(bundle) = write.command.body.bundle_mut() {
+        bundle.advice = context.replica.app().advice_for(bundle).map(Into::into);
+    }
 }
 
 impl Pulls {
@@ -97,21 +117,58 @@ impl Pulls {
             self.begin(write, Reason::SoldOut, context);
             return None;
         }
-        let account = &write.account(context);
-        let (Some(bundle), app) = (write.command.body.bundle_mut(), context.replica.app()) else { return Some(write) };
-        let Some(advice) = app.advice_for(bundle) else { return Some(write) };
-        bundle.advice = Some(advice.into());
-        let own = || self.promises.spare(context.partition, &bundle.pools, app.own_supply(account, bundle));
-        let fits = || plan(bundle, (&own(), &Headrooms::default()), &[], 0).is_ok();
-        // A task finds that out too, when its turn comes.
-        let is_known_to_fit =
-            if may_compete(bundle) { self.screened < SLICE && timed(&mut self.screened, fits) } else { fits() };
-        // A repeat that has its answer doesn't queue behind those that have none.
-        if is_known_to_fit || (write.operator.is_none() && app.is_foregone(account, &write.command.key)) {
+        let Some(bundle) = write.command.body.bundle().filter(|own| context.replica.app().needs_advice(own)) else {
             return Some(write);
+        };
+        let (client, searches) = (write.permit.client(), has_rival_legs(bundle));
+        // A crowd must not keep the thread from those that it has begun, if only by being looked at.
+        let has_time = self.screened < SLICE && !self.due.newcomers().has_any_of(client);
+        // A repeat that has its answer doesn't queue behind those that have none.
+        if has_time || write.is_foregone(context) {
+            let begun = Instant::now();
+            let fits = self.fits(&mut write, context);
+            if searches || !fits {
+                self.screened += begun.elapsed();
+            }
+            if fits {
+                return Some(write);
+            }
         }
-        self.begin(write, Reason::SoldOut, context);
+        if searches {
+            // Its task finds out whether it fits, after all that cost less.
+            advise(&mut write, context);
+            self.begin(write, Reason::SoldOut, context);
+        } else {
+            self.welcome(Newcomer { write, lacks_units: has_time, came_ms: context.now_ms }, context);
+        }
         None
+    }
+
+    fn welcome(&mut self, mut newcomer: Newcomer, context: &mut Context) {
+        self.last_came_ms = context.now_ms;
+        if !newcomer.write.permit.step_aside() {
+            return fail(*newcomer.write, errors::overloaded(), context);
+        }
+        newcomer.write.wait_ms += context.now_ms;
+        self.due.newcomers().push(newcomer.write.permit.client(), newcomer);
+    }
+
+    /// Advises a new booking, and returns whether it can be sent as it is.
+    fn fits(&self, write: &mut Write, context: &Context) -> bool {
+        advise(write, context);
+        let Some(bundle) = write.command.body.bundle().filter(|bundle| bundle.advice.is_some()) else { return true };
+        let own = || context.replica.app().own_supply(&write.account(context), bundle);
+        let spare = || self.promises.spare(context.partition, &bundle.pools, own());
+        write.is_foregone(context) || plan(bundle, (&spare(), &Headrooms::default()), &[], 0).is_ok()
+    }
+
+    fn take_up(&mut self, Newcomer { mut write, lacks_units, .. }: Newcomer, context: &mut Context) {
+        write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
+        if lacks_units || !self.fits(&mut write, context) {
+            return self.begin(write, Reason::SoldOut, context);
+        }
+        write.permit.resume();
+        self.ready.push(write);
     }
 
     /// For a booking of this partition that would be refused for this reason.
@@ -129,7 +186,6 @@ impl Pulls {
 
     fn advance(&mut self, mut task: Box<PullTask>, peers: Peers, context: &mut Context) {
         let senders = &mut self.senders[usize::from(task.write.operator.is_some())];
-        task.pulling().first_turn.get_or_insert_with(Instant::now);
         let progress = task.advance(senders, (&mut self.gains, &mut self.promises), peers, context);
         if !matches!(progress, Progress::Wait) {
             task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
@@ -150,21 +206,28 @@ impl Pulls {
     pub fn observe(&mut self, output: &Output, context: &Context) {
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.observe(output, context));
         self.gains.observe(output, context);
-        if matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored) {
-            self.next_review_ms = 0;
-        }
+        self.has_news |=
+            matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored);
     }
 
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
-        if context.now_ms >= self.next_review_ms {
+        let is_time = context.now_ms >= self.next_review_ms;
+        if std::mem::take(&mut self.has_news) || is_time {
+            self.waiting.drain(..).for_each(|mut task| self.due.push(task.rank(), task));
+        }
+        if is_time {
             self.next_review_ms = context.now_ms + REVIEW_INTERVAL_MS;
             self.review(context);
         }
         let mut spent = Duration::ZERO;
+        self.due.begin_slice();
         while spent < SLICE
-            && let Some(task) = self.due.pop()
+            && let Some(next) = self.due.pop()
         {
-            timed(&mut spent, || self.advance(task, peers, context));
+            timed(&mut spent, || match next {
+                Next::Task(task) => self.advance(task, peers, context),
+                Next::Newcomer(newcomer) => self.take_up(newcomer, context),
+            });
         }
         self.screened = Duration::ZERO;
         self.declarer.turn(&mut self.senders[0], context);
@@ -172,13 +235,23 @@ impl Pulls {
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.turn(context));
     }
 
-    /// Makes every task due, and answers those whose time is over.
+    /// Answers those whose time is over. All tasks must be due.
     fn review(&mut self, context: &mut Context) {
-        self.waiting.drain(..).for_each(|mut task| self.due.push(task.rank(), task));
+        // One that was answered `pending` must go on.
+        let is_late =
+            |_, own: &Newcomer| own.write.reply.is_some() && self.last_came_ms > own.came_ms + TURN_WAIT_MAX_MS;
+        for Newcomer { write, .. } in self.due.newcomers().take_late(is_late) {
+            fail(*write, errors::overloaded(), context);
+        }
+        for Newcomer { write, .. } in self.due.newcomers().iter_mut() {
+            if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= context.now_ms) {
+                context.answer(reply, write.pending(context.network, context.partition));
+            }
+        }
         self.promises.forget_ended();
-        let is_crowded = self.due.len() > CROWD;
+        let is_crowded = self.due.tasks() > CROWD;
         self.due.retain(|task| {
-            let is_old = task.pulling().first_turn.is_some_and(|first| first.elapsed() >= PATIENCE);
+            let is_old = task.pulling().begun.elapsed() >= PATIENCE;
             let PullTask { write, home, .. } = &mut **task;
             // The booking goes on, as one does that is in a batch.
             let is_over = write.wait_ms <= context.now_ms || (is_old && is_crowded);
@@ -211,13 +284,15 @@ impl Pulls {
 
     pub fn deadline_ms(&self) -> Option<u64> {
         let review =
-            if self.due.len() > 0 { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
+            if !self.due.is_empty() { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
         self.senders.iter().flat_map(BTreeMap::values).filter_map(Sender::deadline_ms).chain(review).min()
     }
 
     /// The writes that are still here once the partition has stopped, each with its own partition.
     pub fn into_writes(self, here: PartitionId) -> impl Iterator<Item = (PartitionId, Box<Write>)> {
-        let tasks = self.due.into_tasks().chain(self.waiting).chain(self.forwarded.into_iter().map(|(_, task)| task));
-        tasks.map(|task| (task.home, task.write)).chain(self.ready.into_iter().map(move |write| (here, write)))
+        let (due, newcomers) = self.due.into_parts();
+        let tasks = due.chain(self.waiting).chain(self.forwarded.into_iter().map(|(_, task)| task));
+        let own = newcomers.into_iter().map(|newcomer| newcomer.write).chain(self.ready);
+        tasks.map(|task| (task.home, task.write)).chain(own.map(move |write| (here, write)))
     }
 }

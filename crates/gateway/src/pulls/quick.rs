@@ -51,7 +51,7 @@ impl PullTask {
         let (own, pullable) = (promises.spare(self.home, &self.bundle().pools, own), Vec::from_iter(pullable));
         let planned = plan(self.bundle(), (&own, &Headrooms::default()), &pullable, 0);
         let is_plain = !app.names_capped_pool(self.bundle())
-            && !self.is_foregone(context)
+            && !self.write.is_foregone(context)
             && !app.is_hopeless(account, self.bundle(), &Holdings::new())
             && app.limiting_caps(account, self.bundle(), &Holdings::new()).is_empty();
         let is_first = self.write.operator.is_none() && is_opening(context);

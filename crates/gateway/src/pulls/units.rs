@@ -135,19 +135,13 @@ impl PullTask {
         }
     }
 
-    /// Whether its key has an answer whatever units there are. No gateway is shown an operator's joint keys.
-    pub(super) fn is_foregone(&self, context: &Context) -> bool {
-        self.write.operator.is_none()
-            && context.replica.app().is_foregone(&self.write.account(context), &self.write.command.key)
-    }
-
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
     pub(super) fn decide(&mut self, promises: &mut Promises, peers: Peers, context: &mut Context) {
         let account = &self.write.account(context);
         if self.write.operator.is_none() && is_opening(context) {
             return self.open_and_pull(peers, context);
         }
-        if !context.replica.is_joint() || self.is_foregone(context) {
+        if !context.replica.is_joint() || self.write.is_foregone(context) {
             return self.advise(true);
         }
         let own = context.replica.app().own_supply(account, self.bundle());

@@ -58,13 +58,18 @@ impl Inventory {
         })
     }
 
-    /// What a booking should be sent with. There is nothing unless some of its pools have a cap, or may be shared.
-    pub fn advice_for(&self, bundle: &Bundle) -> Option<Advice> {
+    /// Whether some of a booking's pools have a cap, or may be shared.
+    pub fn needs_advice(&self, bundle: &Bundle) -> bool {
         let needs_advice = |(side, pool): (&Side, u32)| match side.summary.v2.policies.get(pool) {
             Some(policy) => policy.rules.shared || policy.rules.max_per_account.is_some(),
             None => side.may_be_untold(pool),
         };
-        if bundle.gives_up || self.is_left() || !self.find_pools(bundle).flatten().any(needs_advice) {
+        !bundle.gives_up && !self.is_left() && self.find_pools(bundle).flatten().any(needs_advice)
+    }
+
+    /// What a booking should be sent with, if it [needs any](Inventory::needs_advice).
+    pub fn advice_for(&self, bundle: &Bundle) -> Option<Advice> {
+        if !self.needs_advice(bundle) {
             return None;
         }
         let same = bundle.options().zip(0..=u8::MAX).filter(|((choice, _), _)| matches!(choice.want, Want::Same(_)));
