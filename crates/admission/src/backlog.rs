@@ -117,6 +117,8 @@ impl<T> Backlog<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
     use crate::Permit;
 

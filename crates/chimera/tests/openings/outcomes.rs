@@ -54,3 +54,26 @@ fn a_suspended_account_is_refused_units_that_would_have_to_be_recalled() {
     );
     assert_eq!(said(&net, "marketplace", stay("mine", &["room"], &[])), "account_suspended");
 }
+
+fn remove_account(net: &Net, ledger: &str) {
+    let removal =
+        json!({"op": "admit_account", "key": "out", "ledger": ledger, "account": "marketplace", "identities": []});
+    operate(net, ledger, removal);
+}
+
+#[test]
+fn an_amendment_pulls_from_a_partition_that_has_turned_the_account_away() {
+    let net = up_with(APART, "1");
+    share(&net, "suite", "0-9", "air+hotel");
+    assert_eq!(said(&net, "marketplace", stay("flier", &["suite"], &["air"])), "committed");
+    assert_eq!(said(&net, "marketplace", stay("guest", &["seats"], &["rail"])), "committed");
+    remove_account(&net, "hotel");
+    let (manifest, repeat) = (net.manifest(), stay("flier", &["suite"], &["air"]));
+    eventually("the removal", || {
+        post_to(&manifest.gateways[0].url, &manifest.token, &repeat)
+            .filter(|answer| answer["error"]["code"] == "unauthorized")
+    });
+    let amend = json!({"op": "amend", "key": "move", "ledger": "hotel", "partition": "hotel+rail", "account": "marketplace",
+        "booking": "guest", "leg": 0, "reason": "leak", "to": {"pools": ["suite"], "count": 1}});
+    assert_eq!(operate(&net, "hotel", amend)["status"], "committed");
+}

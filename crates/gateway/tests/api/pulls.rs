@@ -154,6 +154,47 @@ fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_clos
 }
 
 #[test]
+fn a_committed_amendment_is_repeated_without_the_units_that_it_once_pulled() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let stock = json!({"op": "stock", "key": "suite", "ledger": "hotel", "pool": "suite", "units": "0-0", "partition": "hotel"});
+    cluster.commit(HOTEL, &stock);
+    cluster.commit(ACCOUNT, &room_alone("stay"));
+    let amend = |pool| {
+        json!({"op": "amend", "key": format!("to {pool}"), "ledger": "hotel", "partition": "hotel", "account": "market",
+            "booking": "stay", "leg": 0, "reason": "leak", "to": {"pools": [pool], "count": 1}})
+    };
+    cluster.commit(HOTEL, &amend("suite"));
+    let back = cluster.commit(HOTEL, &amend("room"));
+    cluster.commit(HOTEL, &with(amend("suite"), json!({"key": "again"})));
+    cluster.commit(ACCOUNT, &bundle("takes the room away"));
+    // This gateway can't see whether the room is free there.
+    cluster.start_gateway("narrow", |config| config.node.partitions = Some(vec!["hotel".into()]));
+    cluster.await_ready("narrow");
+    assert_eq!(cluster.post("narrow", HOTEL, &amend("room")).height, back.height);
+}
+
+#[test]
+fn the_repeat_of_a_booking_whose_pulls_were_given_up_is_not_turned_away() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let placed =
+        json!({"op": "stock", "key": "p", "ledger": "hotel", "pool": "placed", "units": "0-999", "partition": SHARED});
+    cluster.commit(HOTEL, &placed);
+    let trip = |key: String| {
+        let legs = [("rail", "seat"), ("hotel", "placed")];
+        let legs = legs.map(|(ledger, pool)| json!({"ledger": ledger, "pools": [pool], "count": 1}));
+        json!({"op": "book", "key": key, "legs": legs})
+    };
+    cluster.commit(ACCOUNT, &trip("first".into()));
+    ["s0", "s1"].into_iter().for_each(|name| cluster.stop(name));
+    let own = with(bundle("own"), json!({"wait_ms": 0}));
+    assert_eq!(cluster.send(&own).status, Status::Pending);
+    // These close the gate, and outlast the gateway's patience with the first.
+    let line = |n| format!("{}\n", with(trip(format!("b{n}")), json!({"wait_ms": 8_000})));
+    cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..200).map(line))));
+    assert_eq!(cluster.send(&own).status, Status::Pending);
+}
+
+#[test]
 fn a_partition_is_found_closed_although_its_first_leader_is_down() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     cluster.commit(ACCOUNT, &room_alone("last"));
