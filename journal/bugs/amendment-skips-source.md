@@ -3,5 +3,5 @@
 - **Found by** a tester (a model), with `amend-hangs-after-account-is-removed`.
 - **Cause.** An operator's pull left out sources that turn the account away.
 - **Fix.** That filter is for accounts alone.
-- **Test.** Only the script so far. A test was tried, but its set-up waited in vain for a read of the removed account to be `unauthorized`, which is not explained.
+- **Test.** `an_amendment_pulls_from_a_partition_that_has_turned_the_account_away`. Its first version waited in vain for a read to be `unauthorized`. That gateway also has the operators' keys, so it is still sent the partition's blocks.
 - **Cost.** None known.
