@@ -113,5 +113,6 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
 
     # The hotel can bill from its own feed, which adds up to the same statements.
     closing = client.send({"op": "statement", "key": f"closing-{key}", "partition": partition, "ledger": "hotel"})
-    reconcile(closing, client.send({"op": "feed", "partition": partition, "cursor": cursor})["changes"], opening)
+    changes = client.send({"op": "feed", "partition": partition, "cursor": cursor})["changes"]
+    reconcile(closing, changes, opening, own_feed=True)
     print("reconciled:", closing["statement"])

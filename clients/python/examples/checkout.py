@@ -93,7 +93,8 @@ class Checkout:
             "SELECT 1 FROM writes WHERE key = ? AND outcome NOTNULL", [ORDER + key]
         ).fetchone():
             return web.json_response({"error": "there is no such order yet"}, status=404)
-        return await self.write({"op": "confirm", "key": f"pay/{key}", "partition": PARTITION, "booking": ORDER + key})
+        attempt = self.attempt("pay", key)
+        return await self.write({"op": "confirm", "key": attempt, "partition": PARTITION, "booking": ORDER + key})
 
     async def cancel(self, request: web.Request) -> web.Response:
         key = request.match_info["key"]
@@ -104,12 +105,16 @@ class Checkout:
         held = json.loads(row[1]) if row[1] else await self.send(json.loads(row[0]) | {"give_up": True})
         if held["status"] != "committed":
             return answer({"status": "committed"} if held["status"] == "refused" else {"status": "pending"})
-        # A refusal is final for its key, but the supplier may have waived its deadline or lifted its mark since.
-        undo, refusals = f"undo/{key}", 0
-        while self.was_refused(undo):
+        attempt = self.attempt("undo", key)
+        return await self.write({"op": "cancel", "key": attempt, "partition": PARTITION, "booking": ORDER + key})
+
+    def attempt(self, kind: str, order: str) -> str:
+        """A refusal is final for its key, but a suspension, a deadline or a mark may have been lifted since."""
+        key, refusals = f"{kind}/{order}", 0
+        while self.was_refused(key):
             refusals += 1
-            undo = f"u{refusals}/{key}"
-        return await self.write({"op": "cancel", "key": undo, "partition": PARTITION, "booking": ORDER + key})
+            key = f"{kind[0]}{refusals}/{order}"
+        return key
 
     def was_refused(self, key: str) -> bool:
         row = self.database.execute("SELECT outcome FROM writes WHERE key = ? AND outcome NOTNULL", [key]).fetchone()

@@ -103,3 +103,11 @@ def test_a_cancel_gets_a_new_key_only_after_a_refusal() -> None:
     request = SimpleNamespace(match_info={"key": "a"})
     assert [asyncio.run(shop.cancel(request)).status for _ in range(4)] == [409, 202, 200, 200]
     assert [op["key"] for op in client.sent] == ["undo/a", "u1/a", "u1/a"]
+
+
+def test_a_payment_is_tried_again_after_a_refusal() -> None:
+    statuses = iter(["refused", "committed"])
+    shop = checkout(Scripted(lambda _: {"status": next(statuses), "reason": "account_suspended"}))
+    shop.database.execute("INSERT INTO writes VALUES ('order/a', '{}', ?)", [json.dumps({"status": "committed"})])
+    request = SimpleNamespace(match_info={"key": "a"})
+    assert [asyncio.run(shop.pay(request)).status for _ in range(3)] == [409, 200, 200]

@@ -98,4 +98,4 @@ console.log("cancelled:", cancelled.effect);
 const closing = await client.send({ op: "statement", key: `closing-${key}`, partition, ledger: "hotel" });
 const page = await client.send({ op: "feed", partition, cursor: start.next });
 if (page.status !== "ok") throw new Error(`no feed: ${JSON.stringify(page)}`);
-reconcile(closing, page.changes ?? [], opening);
+reconcile(closing, page.changes ?? [], opening, { ownFeed: true });

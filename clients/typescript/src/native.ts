@@ -27,7 +27,7 @@ export const native: {
   Knowledge: new (genesis: string) => Knowledge;
   Session: new (knowledge: Knowledge, settings: string) => Session;
   Signer: new (knowledge: Knowledge, secret: string) => Signer;
-  reconcile(statement: string, changes: string, earlier?: string): void;
+  reconcile(statement: string, changes: string, earlier: string | undefined, ownFeed: boolean): void;
 } = createRequire(import.meta.url)("./chimera.node");
 
 const BY_KIND = new Map<string, new (message: string) => Error>([

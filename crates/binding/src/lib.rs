@@ -133,11 +133,11 @@ impl Knowledge {
 }
 
 /// Fails unless a feed's `changes` lead from the `earlier` statement, or from none, to this one.
-pub fn reconcile(statement: &str, changes: &str, earlier: Option<&str>) -> Result<(), Failure> {
+pub fn reconcile(statement: &str, changes: &str, earlier: Option<&str>, own_feed: bool) -> Result<(), Failure> {
     let outcome = |text| serde_json::from_str::<Outcome>(text).map_err(failure("config"));
     let (statement, earlier) = (outcome(statement)?, earlier.map(outcome).transpose()?);
     let changes: Vec<Change> = serde_json::from_str(changes).map_err(failure("config"))?;
-    let mut reckoning = Reckoning::new(&statement, earlier.as_ref()).map_err(failure("config"))?;
+    let mut reckoning = Reckoning::new(&statement, earlier.as_ref()).map_err(failure("config"))?.of_own_feed(own_feed);
     changes.iter().for_each(|change| reckoning.add(change));
     reckoning.finish().map_err(failure("verify"))
 }

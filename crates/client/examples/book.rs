@@ -107,7 +107,7 @@ async fn main() -> anyhow::Result<()> {
 
     // The hotel can bill from its own feed, which adds up to the same statements.
     let closing = client.send(statement("closing")).await?;
-    let mut reckoning = Reckoning::new(&closing, Some(&opening))?;
+    let mut reckoning = Reckoning::new(&closing, Some(&opening))?.of_own_feed(true);
     client.send(feed(cursor)).await?.changes.iter().flatten().for_each(|change| reckoning.add(change));
     Ok(reckoning.finish()?)
 }

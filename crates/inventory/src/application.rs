@@ -200,13 +200,20 @@ impl Inventory {
     }
 
     /// How many orders it had with the first decided block from `height` up that had received `count` transfers from
-    /// `source`. If that lies below the root, it is the root's number.
+    /// `source`, or 0 if that block added none. If it lies below the root, it is the root's number.
     pub fn orders_by(&self, ledger: LedgerId, height: Height, (source, count): (PartitionId, u64)) -> Option<u64> {
-        let line = self
-            .side(ledger)?
-            .decided_line()
-            .take_while(|(at, mark)| *at >= height && mark.summary.has_received(source, count));
-        line.last().map(|(_, mark)| mark.summary.v2.orders.count())
+        let (mut line, mut first) = (self.side(ledger)?.decided_line().peekable(), None);
+        while let Some((_, mark)) = line.next_if(|(at, mark)| *at >= height && mark.summary.has_received(source, count))
+        {
+            first = Some(&mark.summary);
+        }
+        let (first, before) = (first?, line.next().map(|(_, mark)| &mark.summary));
+        // What a recovery sends again counts as received only in a later block than the one that took it.
+        let added_none = before.is_some_and(|before| {
+            (before.v2.orders.count(), before.rewinds.len()) == (first.v2.orders.count(), first.rewinds.len())
+                && !before.rewinds.iter().any(|cut| cut.awaits(source, count))
+        });
+        Some(if added_none { 0 } else { first.v2.orders.count() })
     }
 
     /// Whether the ledger's decided blocks await this page of a recovery.

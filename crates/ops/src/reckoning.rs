@@ -14,6 +14,10 @@ pub enum Mismatch {
     Unrelated,
     #[error("a change has a key, a leg or units that no feed shows")]
     Malformed,
+    #[error(
+        "a change shows the ledger's units beside another's amendment or release, as only the account's own feed may"
+    )]
+    Uncovered,
     #[error("the statement counts {stated} changes, and the feed brings that to {found}")]
     Count { stated: u64, found: u64 },
     #[error("the feed has as many changes as the statement, but not the same ones in the same order")]
@@ -28,7 +32,8 @@ pub struct Reckoning<'a> {
     total: Total,
     height: u64,
     lines: Lines,
-    is_spoiled: bool,
+    is_own_feed: bool,
+    flaw: Option<Mismatch>,
 }
 
 impl<'a> Reckoning<'a> {
@@ -53,8 +58,15 @@ impl<'a> Reckoning<'a> {
             total,
             height: start,
             lines: Lines::default(),
-            is_spoiled: false,
+            is_own_feed: false,
+            flaw: None,
         })
+    }
+
+    /// For changes that the account has read itself. Its feed repeats this ledger's units whenever another's leg changes. No
+    /// statement covers those, so a bill must not have them.
+    pub fn of_own_feed(self, is_own_feed: bool) -> Self {
+        Reckoning { is_own_feed, ..self }
     }
 
     /// Takes a feed's next change, and passes over one that the statement doesn't cover.
@@ -75,6 +87,9 @@ impl<'a> Reckoning<'a> {
             None => !released.is_empty(),
         };
         if !concerns_it {
+            if !(self.is_own_feed || (holds.is_empty() && released.is_empty())) {
+                self.flaw = Some(Mismatch::Uncovered);
+            }
             return;
         }
         if change.height != self.height {
@@ -86,7 +101,7 @@ impl<'a> Reckoning<'a> {
         let Some(booking) =
             Key::new(&change.booking).filter(|_| is_tidy && holds.iter().all(|hold| usize::from(hold.0) < LEGS_MAX))
         else {
-            return self.is_spoiled = true;
+            return self.flaw = Some(Mismatch::Malformed);
         };
         let notes = change.legs.iter().filter(|note| holds.iter().chain(&released).any(|hold| hold.0 == note.leg));
         let details = Details {
@@ -104,8 +119,8 @@ impl<'a> Reckoning<'a> {
 
     pub fn finish(self) -> Result<(), Mismatch> {
         let (found, stated) = (self.total.after(self.height, &self.lines), self.stated.total());
-        if self.is_spoiled {
-            Err(Mismatch::Malformed)
+        if let Some(flaw) = self.flaw {
+            Err(flaw)
         } else if found.count != stated.count {
             Err(Mismatch::Count { stated: stated.count, found: found.count })
         } else {

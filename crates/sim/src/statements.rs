@@ -55,7 +55,8 @@ impl World {
                     if is_pruned || statement.height > Some(app.height(None)) {
                         continue;
                     }
-                    let mut reckoning = Reckoning::new(statement, earlier).map_err(|problem| problem.to_string())?;
+                    let reckoning = Reckoning::new(statement, earlier).map_err(|problem| problem.to_string())?;
+                    let mut reckoning = reckoning.of_own_feed(matches!(audience, Audience::Account(_)));
                     changes.iter().for_each(|change| reckoning.add(change));
                     let (verdict, height) = (reckoning.finish(), statement.height);
                     ensure!(

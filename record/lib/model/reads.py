@@ -48,8 +48,10 @@ class Reads(State):
                 and seen.get("expires_ms", NEVER) == booking.expires_ms
             )
         )
-        if ledger and line["node"].startswith(("operator", "second")) and not holds and not seen["holds"]:
-            true = True  # An operator's gateway hears of no refusal, nor of a booking without a leg of its own.
+        if ledger and booking and not holds:
+            true = seen["state"] in ("cancelled", "revoked") and not seen["holds"]
+        if ledger and line["node"].startswith(("operator", "second")) and not booking and not seen["holds"]:
+            true = True  # An operator's gateway hears of no refusal, nor of a booking's end after that of its legs.
         promise = "all bookings stay, and no other is made" if line["tag"] == "audit" else "a booking reads true"
         self.expect(promise, true, state, holds, line, self.bookings.get(key))
         if booking and seen["state"] == "held":

@@ -32,8 +32,8 @@ fn resume() {
 }
 
 #[pyfunction]
-fn reconcile(py: Python, statement: &str, changes: &str, earlier: Option<&str>) -> PyResult<()> {
-    py.detach(|| chimera_binding::reconcile(statement, changes, earlier)).map_err(raise)
+fn reconcile(py: Python, statement: &str, changes: &str, earlier: Option<&str>, own_feed: bool) -> PyResult<()> {
+    py.detach(|| chimera_binding::reconcile(statement, changes, earlier, own_feed)).map_err(raise)
 }
 
 /// Each call lets go of the interpreter, since it may wait for a thread that is forking.

@@ -10,8 +10,8 @@ fn throw(Failure { kind, message }: Failure) -> Error {
 }
 
 #[napi(catch_unwind)]
-pub fn reconcile(statement: String, changes: String, earlier: Option<String>) -> Result<()> {
-    chimera_binding::reconcile(&statement, &changes, earlier.as_deref()).map_err(throw)
+pub fn reconcile(statement: String, changes: String, earlier: Option<String>, own_feed: bool) -> Result<()> {
+    chimera_binding::reconcile(&statement, &changes, earlier.as_deref(), own_feed).map_err(throw)
 }
 
 #[napi]

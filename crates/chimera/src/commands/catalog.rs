@@ -1,4 +1,5 @@
-//! Which pools a ledger has. Its base chain lists them all, since all stock is made there.
+//! Which pools a ledger has. Its base chain lists them all, since all stock is made there. But it may have pruned a retired one
+//! on which a bundle still stands in another partition.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +8,9 @@ use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{After, Consistency, Operation, PoolCounts, Request, Search, Token, nfc};
 
 use super::ending::Undone;
+use super::manifest;
 use super::output::{counted, printable};
+use super::partitions::{Partitions, Reader};
 use super::target::Connection;
 
 const NAMES_SHOWN_MAX: usize = 20;
@@ -27,8 +30,8 @@ struct Pages<'a> {
 }
 
 impl<'a> Pages<'a> {
-    fn new(connection: &'a Connection, ledger: &str, search: Search) -> Pages<'a> {
-        let (partition, ledger, prefix) = (ledger.into(), ledger.into(), Some(search.prefix.unwrap_or_default()));
+    fn new(connection: &'a Connection, ledger: &str, partition: &str, search: Search) -> Pages<'a> {
+        let (partition, ledger, prefix) = (partition.into(), ledger.into(), Some(search.prefix.unwrap_or_default()));
         let search = Search { partition, ledger, prefix, limit: Some(PAGE_MAX), ..search };
         Pages { connection, search, token: None }
     }
@@ -44,7 +47,27 @@ impl<'a> Pages<'a> {
 
 /// The pools that a search by `prefix` and `containing` finds.
 pub async fn matching(connection: &Connection, ledger: &str, pattern: Search) -> Result<Vec<String>> {
-    let (mut pages, mut pools) = (Pages::new(connection, ledger, pattern), Vec::new());
+    matching_in(connection, ledger, ledger, pattern).await
+}
+
+/// For the operator: those that the other partitions have, and whether all of them could be read.
+pub async fn matching_elsewhere(connection: &Connection, ledger: &str, pattern: &Search) -> (Vec<String>, Result<()>) {
+    // A token may be limited to the pattern's prefix.
+    let any = pattern.prefix.as_deref().or(pattern.containing.as_deref()).unwrap_or_default();
+    let mut partitions = match Partitions::of(connection, ledger, None, (Reader::Operator, any)).await {
+        Ok(partitions) => partitions,
+        Err(error) => return (Vec::new(), Err(error)),
+    };
+    let find = async |partition: &str| match partition == ledger {
+        true => Ok(Vec::new()),
+        false => matching_in(connection, ledger, partition, pattern.clone()).await,
+    };
+    let pools = partitions.read(find).await.into_iter().flat_map(|(_, found)| found).collect();
+    (pools, partitions.ensure_all_read(connection.operator(ledger)).await)
+}
+
+async fn matching_in(connection: &Connection, ledger: &str, partition: &str, pattern: Search) -> Result<Vec<String>> {
+    let (mut pages, mut pools) = (Pages::new(connection, ledger, partition, pattern), Vec::new());
     loop {
         pools.extend(pages.next().await?);
         if pages.search.cursor.is_none() {
@@ -63,7 +86,7 @@ pub async fn unlisted<'a>(
     // A token may be limited to a prefix of theirs.
     let pairs = names.first().into_iter().zip(names.last()).flat_map(|(first, last)| first.chars().zip(last.chars()));
     let prefix = Some(pairs.map_while(|(one, other)| (one == other).then_some(one)).collect());
-    let mut pages = Pages::new(connection, ledger, Search { prefix, retired, ..Search::default() });
+    let mut pages = Pages::new(connection, ledger, ledger, Search { prefix, retired, ..Search::default() });
     for name in names.clone() {
         let just_before = name.char_indices().last().map(|(at, _)| &name[..at]).filter(|text| !text.is_empty());
         while pages.search.cursor.as_deref() < Some(name) {
@@ -86,6 +109,20 @@ pub async fn unknown(connection: &Connection, ledger: &str, pools: &[String]) ->
 
 pub async fn ensure_known(connection: &Connection, ledger: &str, pools: &[String]) -> Result<()> {
     let unknown = unknown(connection, ledger, pools).await?;
+    ensure!(unknown.is_empty(), refusal_of(ledger, &unknown));
+    Ok(())
+}
+
+/// The same for the operator, who may also name a pruned pool that is still booked.
+pub async fn ensure_known_or_booked(connection: &Connection, ledger: &str, pools: &[String]) -> Result<()> {
+    let mut unknown = unknown(connection, ledger, pools).await?;
+    let names = Vec::from_iter(unknown.iter().cloned());
+    let Some(first) = names.first() else { return Ok(()) };
+    let mut partitions = Partitions::of(connection, ledger, None, (Reader::Operator, first)).await?;
+    let counts = partitions.read(async |partition| manifest::count(connection, ledger, partition, &names).await).await;
+    for booked in counts.iter().flat_map(|(_, counts)| counts).filter(|of| of.booked + of.pending > 0) {
+        unknown.remove(&booked.pool);
+    }
     ensure!(unknown.is_empty(), refusal_of(ledger, &unknown));
     Ok(())
 }

@@ -11,8 +11,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ListBookings, NamedRules, OpKind, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run, Search,
-    SetRules, Status, UnitList, Units, nfc,
+    Close, ErrorCode, ListBookings, NamedRules, OpKind, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run,
+    Search, SetRules, Status, UnitList, Units, nfc,
 };
 use chimera_types::{Hash, Identity};
 use clap::builder::NonEmptyStringValueParser;
@@ -50,6 +50,8 @@ pub(super) struct Selected {
     pub ledger: String,
     pub keys: Keys,
     pub pools: Vec<String>,
+    /// Why a pattern may match more of them, which only a partition that can't be read still has.
+    are_all: Result<()>,
     /// They were listed one by one, so some may be mistyped.
     is_listed: bool,
     pub dry_run: bool,
@@ -72,14 +74,20 @@ impl Selection {
     pub(super) async fn resolve(self, retired: bool) -> Result<Selected> {
         let Selection { mut pools, prefix, containing, dry_run, by } = self;
         let ((connection, ledger, key), is_listed) = (by.connect().await?, prefix.is_none() && containing.is_none());
+        let mut are_all = Ok(());
         if !is_listed {
             let pattern = Search { prefix, containing, retired, ..Search::default() };
-            pools = catalog::matching(&connection, &ledger, pattern).await?;
+            pools = catalog::matching(&connection, &ledger, pattern.clone()).await?;
+            if retired {
+                let pruned;
+                (pruned, are_all) = catalog::matching_elsewhere(&connection, &ledger, &pattern).await;
+                pools = BTreeSet::from_iter(pools.into_iter().chain(pruned)).into_iter().collect();
+            }
         }
         // Keys follow from the names, however those were spelled.
         let pools = pools.iter().map(|pool| nfc(pool).into()).collect();
         let keys = Keys { key, is_known: by.has_key() };
-        Ok(Selected { connection, ledger, keys, pools, is_listed, dry_run, json: by.target.json })
+        Ok(Selected { connection, ledger, keys, pools, are_all, is_listed, dry_run, json: by.target.json })
     }
 }
 
@@ -91,8 +99,10 @@ impl Selected {
         operation: impl Fn(String, String, Vec<String>) -> Operation,
     ) -> Result<ExitCode> {
         let Selected { connection, ledger, keys, pools, dry_run, .. } = self;
-        if self.is_listed && !dry_run && pools.len() == 1 {
-            let only = operation(keys.of(done, pools), ledger.clone(), pools.clone());
+        let is_taken = self.is_key_taken(&operation).await?;
+        if is_taken || (self.is_listed && !dry_run && pools.len() == 1) {
+            let key = if is_taken { keys.key.clone() } else { keys.of(done, pools) };
+            let only = operation(key, ledger.clone(), pools.clone());
             let mut outcome = connection.send_for(Some(&keys.key), only.into()).await?;
             // Only the command's key repeats it. A certificate needs the operation's.
             if !(self.json && outcome.is_final()) {
@@ -115,6 +125,23 @@ impl Selected {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// Claims the command's key with an operation that is always refused, since it names no real pool. Another command may
+    /// have that key, or one operation of all the pools, as 0.4.0 and the API send it. Such an operation is repeated as it was.
+    async fn is_key_taken(&self, operation: impl Fn(String, String, Vec<String>) -> Operation) -> Result<bool> {
+        let Selected { connection, ledger, keys, .. } = self;
+        if self.dry_run || !keys.is_known {
+            return Ok(false);
+        }
+        let unreal = connection.limits(ledger).await?.prefix.unwrap_or_default() + &keys.of("Claimed", &[])[..24];
+        let claim = operation(keys.key.clone(), ledger.clone(), vec![unreal]);
+        let answer = connection.send_for(Some(&keys.key), claim.into()).await?;
+        if answer.error.as_ref().is_some_and(|error| error.code == ErrorCode::KeyReused) {
+            ensure!(self.is_listed, "another command or operation has the key {}; this run changed nothing", keys.key);
+            return Ok(true);
+        }
+        bulk::written(Ok(answer)).with_context(|| format!("this run changed nothing; {}", keys.advice())).map(|_| false)
+    }
+
     /// A pattern that matches nothing is probably mistyped. Only `retire` leaves its own pattern with no match.
     pub fn ensure_any(&self) -> Result<&Selected> {
         ensure!(!self.pools.is_empty(), Undone::Refused(format!("no pool of {} matches", self.ledger)));
@@ -124,7 +151,9 @@ impl Selected {
     /// For what the ledger doesn't judge as a whole: a dry run, or several operations.
     pub async fn ensure_known(&self) -> Result<()> {
         let listed = if self.is_listed { &self.pools[..] } else { &[] };
-        catalog::ensure_known(&self.connection, &self.ledger, listed).await.context("this run changed nothing")
+        catalog::ensure_known_or_booked(&self.connection, &self.ledger, listed)
+            .await
+            .context("this run changed nothing")
     }
 
     pub async fn in_chunks(
@@ -145,6 +174,12 @@ pub(super) struct Keys {
 }
 
 impl Keys {
+    pub fn make_known(&mut self) {
+        if !std::mem::replace(&mut self.is_known, true) {
+            announce_key(&self.key);
+        }
+    }
+
     fn chunks<'a>(&self, pools: &'a [String]) -> std::slice::Chunks<'a, String> {
         pools.chunks(if self.is_known { 1 } else { POOLS_PER_CHUNK_MAX })
     }
@@ -154,7 +189,7 @@ impl Keys {
         format!("chunk-{}", hex::encode(&Hash::of("chimera/1/chunk", &(step, &self.key, pools)).0[..16]))
     }
 
-    fn advice(&self) -> String {
+    pub fn advice(&self) -> String {
         if self.is_known {
             format!("repeat the command with --key {}", self.key)
         } else {
@@ -392,9 +427,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
         return manifest::print(&connection, list, json).await.map(|()| ExitCode::SUCCESS);
     }
     // Under a new key, a repeat would end the bookings that were made since.
-    if !std::mem::replace(&mut selected.keys.is_known, true) {
-        announce_key(&selected.keys.key);
-    }
+    selected.keys.make_known();
     let revoke = |key, ledger, pools| {
         Operation::Revoke(Revoke {
             key,
@@ -410,6 +443,9 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
         revoke(selected.keys.key.clone(), selected.ledger.clone(), vec!["any".into()]).validate()?;
         let may_revoke = selected.connection.limits(&selected.ledger).await?.allow(OpKind::Revoke);
         ensure!(may_revoke, "this token is limited, and may not revoke; this run changed nothing");
+    }
+    let closes = !keep_open && !selected.is_key_taken(revoke).await?;
+    if closes {
         selected
             .in_chunks("Closed", |key, ledger, pools| {
                 Operation::Close(Close { key, ledger, pools, units: units.clone(), spare_later: false })
@@ -417,8 +453,10 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
             .await?;
     }
     let revoked = selected.apply("Revoked the bookings on", revoke).await;
-    if !keep_open && !revoked.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
+    if closes && !revoked.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
         eprintln!("The pools are closed, and their bookings may still stand. To finish, {}.", selected.keys.advice());
     }
-    revoked
+    let code = revoked?;
+    selected.are_all.with_context(|| format!("bookings on pruned pools may be left; {}", selected.keys.advice()))?;
+    Ok(code)
 }

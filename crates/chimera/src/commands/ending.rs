@@ -49,7 +49,17 @@ impl fmt::Display for TurnedAway {
 /// For a command that was given its key, under which an earlier run may have written.
 pub fn of_repeat(error: Error) -> Error {
     let advice = "an earlier attempt with this key may have taken effect; to learn that, repeat the command";
-    if error.is::<TurnedAway>() { error.context(Undone::Pending(advice.into())) } else { error }
+    let may_pass = error.is::<TurnedAway>() || error.downcast_ref().is_some_and(may_pass);
+    if may_pass && error.downcast_ref::<Undone>().is_none() {
+        error.context(Undone::Pending(advice.into()))
+    } else {
+        error
+    }
+}
+
+pub fn may_pass(error: &chimera_client::Error) -> bool {
+    use chimera_client::Error::{Rejected, Unreachable};
+    matches!(error, Unreachable { .. } | Rejected { status: 429 | 500.., .. })
 }
 
 pub fn is_pending(error: &Error) -> bool {
@@ -79,5 +89,16 @@ pub fn is_out_of_reach(answer: &Result<Outcome, chimera_client::Error>) -> bool 
             outcome.status == Status::Pending || outcome.error.as_ref().is_some_and(|error| error.code.is_transient())
         }
         Err(error) => matches!(error, chimera_client::Error::Unreachable { .. }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeat_is_pending_if_a_read_before_its_write_fails_for_now() {
+        let failed = |status| Error::from(chimera_client::Error::Rejected { status, message: "no".into() });
+        assert_eq!([503, 401].map(|status| is_pending(&of_repeat(failed(status).context("read")))), [true, false]);
     }
 }

@@ -100,7 +100,12 @@ pub async fn visit(
 }
 
 /// Only the first page waits for a quorum.
-async fn count(connection: &Connection, ledger: &str, partition: &str, pools: &[String]) -> Result<Vec<PoolCounts>> {
+pub async fn count(
+    connection: &Connection,
+    ledger: &str,
+    partition: &str,
+    pools: &[String],
+) -> Result<Vec<PoolCounts>> {
     let (mut counts, mut token) = (Vec::new(), None);
     for pools in pools.chunks(POOLS_PER_CHUNK_MAX) {
         let (partition, ledger, pools) = (partition.into(), ledger.to_owned(), pools.to_vec());

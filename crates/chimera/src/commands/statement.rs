@@ -54,7 +54,7 @@ pub async fn run(Args { partition, ledger, account, check, since, cursor, key, t
 }
 
 async fn reckon(connection: &Connection, mut feed: Feed, statement: &Outcome, earlier: Option<&Outcome>) -> Result<()> {
-    let (mut reckoning, mut pruned_ms) = (Reckoning::new(statement, earlier)?, None);
+    let (mut reckoning, mut pruned_ms) = (Reckoning::new(statement, earlier)?.of_own_feed(true), None);
     loop {
         let request = following(statement.token.as_ref(), Operation::Feed(feed.clone()));
         let page = connection.send(request).await.and_then(succeeded).context("the feed can't be read")?;

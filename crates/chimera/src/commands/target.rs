@@ -13,7 +13,7 @@ use chimera_ops::{Assurance, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
-use super::ending::unanswered;
+use super::ending::{may_pass, unanswered};
 use super::known_sets::KnownSets;
 use super::output::{printable, succeeded};
 use crate::files;
@@ -158,10 +158,6 @@ async fn patiently<T, F: Future<Output = Result<T, Error>>>(
             result => return result,
         }
     }
-}
-
-fn may_pass(error: &Error) -> bool {
-    matches!(error, Error::Unreachable { .. } | Error::Rejected { status: 429 | 500.., .. })
 }
 
 fn repeat_advice(key: &str) -> String {

@@ -37,12 +37,11 @@ pub async fn home_of(connection: &Connection, booking: &str) -> Result<String> {
         }
         Some(first) => {
             let home = connection.partition(&first.partition)?;
-            if !unread.is_empty() {
-                eprintln!(
-                    "This takes {name} in {home}. Another may have the same key, since {}.",
-                    cannot_read(&unread)
-                );
-            }
+            ensure!(
+                unread.is_empty(),
+                "give --partition {home} if you mean {name} there; another booking may have the same key, since {}",
+                cannot_read(&unread)
+            );
             Ok(home)
         }
     }

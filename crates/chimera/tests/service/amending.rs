@@ -92,13 +92,56 @@ fn a_final_error_is_not_called_pending() {
     assert!(said.contains("unauthorized"), "{said}");
 }
 
-/// A known issue: a run can't tell what an earlier one has served from what has been changed since.
 #[test]
-#[should_panic(expected = "it is marked again")]
-fn a_repeat_leaves_a_leg_whose_mark_was_lifted_since() {
+fn a_repeat_with_its_key_tries_the_refused_legs_and_leaves_a_mark_that_was_lifted_since() {
     let site = hotel();
     book(&site, "anna", &[(&["D/08-01"], 1)]);
-    amend(&site, "D/08-01 --mark used").ok();
+    site.run("account", "book --key ben --hold-ms 600000 hotel:D/08-01").ok();
+    let first = amend(&site, "D/08-01 --mark used").exits(3);
+    let key = first.err.lines().find_map(|line| line.strip_prefix("Sending with --key ")).expect("it names its key");
+    assert!(first.out.contains(&format!("repeat the command with --key {key}")), "{first:?}");
+    let repeat = || amend(&site, &format!("D/08-01 --mark used --key {key}"));
+    repeat().exits(3);
     amend(&site, "--partition hotel --account marketplace --booking anna --leg 0 --mark=").ok();
-    assert!(amend(&site, "D/08-01 --mark used").out.starts_with("Amended 0 legs"), "it is marked again");
+    site.run("account", "confirm ben --partition hotel").ok();
+    repeat().ok();
+    let mark = |key| {
+        let read = site.run("account", &format!("booking {key} --partition hotel --json")).ok().json();
+        read["booking"]["legs"][0]["mark"].clone()
+    };
+    assert_eq!(["anna", "ben"].map(mark), [Value::Null, json!("used")]);
+}
+
+#[test]
+fn a_planned_move_does_not_undo_one_that_came_between() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01", "D/08-02"], 1)]);
+    site.write("planned.json", amend(&site, "D/08-01 --to S/08-01 --keep-open --dry-run --json").ok().out);
+    amend(&site, "D/08-02 --to S/08-02 --keep-open").ok();
+    site.run("hotel", "send planned.json").exits(3);
+    assert_eq!(rooms(&site, "anna"), "D/08-01:1 S/08-02:1");
+    amend(&site, "D/08-01 --to S/08-01 --keep-open").ok();
+    assert_eq!(rooms(&site, "anna"), "S/08-01:1 S/08-02:1");
+}
+
+#[test]
+fn a_repeat_does_not_waive_again_what_a_replacement_has_kept() {
+    let site = hotel();
+    site.run("hotel", "rules --ledger hotel --prefix D/ --cancel-until 2020-01-01T00:00:00Z").ok();
+    book(&site, "first", &[(&["D/08-01"], 1)]);
+    amend(&site, "D/08-01 --waive --key w").ok();
+    site.run("account", "book --key second --replaces first hotel=keep0 hotel:home").ok();
+    site.run("account", "book --key third --replaces second --hold-ms 600000 hotel:home").ok();
+    amend(&site, "D/08-01 --waive --key w").ok();
+    site.run("account", "confirm third --partition hotel").ok();
+}
+
+#[test]
+fn a_repeat_leaves_the_bookings_that_came_after_the_first_run() {
+    let site = hotel();
+    book(&site, "early", &[(&["D/08-01"], 1)]);
+    amend(&site, "D/08-01 --to S/08-01 --keep-open --key k").ok();
+    book(&site, "late", &[(&["D/08-01"], 2)]);
+    assert!(amend(&site, "D/08-01 --to S/08-01 --keep-open --key k").exits(3).out.contains("needs another key"));
+    assert_eq!(["early", "late"].map(|key| rooms(&site, key)), ["S/08-01:1", "D/08-01:2"]);
 }

@@ -163,3 +163,33 @@ fn a_command_names_only_the_key_with_which_it_can_be_repeated() {
     let ran = site.run("hotel", revoke).exits(4);
     assert!((ran.out + &ran.err).contains("key mine"));
 }
+
+#[test]
+fn a_command_repeats_the_one_operation_that_has_its_key() {
+    let site = Site::up(&["a"]);
+    let op = json!({"op": "revoke", "key": "r", "ledger": "hotel", "pools": ["home"], "reason": "price"});
+    site.write("op.json", op.to_string());
+    site.run("hotel", "send op.json").ok();
+    site.run("account", "book --key new hotel:home").ok();
+    site.run("hotel", "revoke --ledger hotel home --reason price --key r").ok();
+    site.run("hotel", "revoke --ledger hotel --prefix home --reason price --key r").fails_with("changed nothing");
+    assert_eq!(site.run("account", "booking new --partition hotel --json").json()["booking"]["state"], "booked");
+    site.run("account", "book hotel:home").ok();
+
+    // This revocation would otherwise take the first closure for its own, and leave the pool on sale.
+    site.run("hotel", "close --ledger hotel home --key k").ok();
+    site.run("hotel", "reopen --ledger hotel home").ok();
+    site.run("hotel", "revoke --ledger hotel home --reason price --key k").exits(1);
+    assert_eq!(site.run("account", "booking new --partition hotel --json").json()["booking"]["state"], "booked");
+}
+
+#[test]
+fn a_cancel_does_not_guess_its_booking_while_a_partition_is_dark() {
+    let mut site = Site::generate_with(&[("h", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.run("account", "book --key twice hotel:home").ok();
+    site.kill("r");
+    site.run("account", "cancel twice").fails_with("give --partition hotel if");
+    assert_eq!(site.run("account", "booking twice --partition hotel --json").json()["booking"]["state"], "booked");
+    site.run("account", "cancel twice --partition hotel").ok();
+}

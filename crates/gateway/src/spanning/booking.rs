@@ -14,6 +14,7 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
         match answer.booking.clone() {
             Some(details) if details.state != BookingState::Unknown => {
                 found.push(Listed {
+                    since_ms: None,
                     account: account.clone(),
                     booking: read.booking.clone(),
                     partition: span.name(partition),

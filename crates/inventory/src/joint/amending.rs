@@ -86,6 +86,11 @@ impl Market<'_> {
         let pools = booking.holds().iter().map(|held| held.pool.0 as u32).chain(numbers.iter().copied());
         self.await_orders_on(ledger, pools).map_err(|reason| (reason, None))?;
         self.await_orders(permissions.author, &booking).map_err(|reason| (reason, None))?;
+        let own = self.pools(ledger);
+        let has = booking.holds().iter().map(|held| (own.digest(held.pool.0 as u32), held.units.clone()));
+        if bundle.amended_from.as_ref().is_some_and(|from| **from != AmendBody::digest_of(has)) {
+            return Err((Reason::UnknownLeg, Some(leg)));
+        }
 
         let why = Revocation::for_amendment(ledger);
         if !amend.moves() {

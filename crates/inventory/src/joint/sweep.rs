@@ -48,11 +48,9 @@ fn is_past<'a>(answer: &Answer, pools: impl Fn(u8) -> &'a Pools, now: u64) -> bo
     named.all(|(ledger, pool)| is_long_retired(pools(ledger), pool, now))
 }
 
-/// A revocation alone acts on retired pools, until they are pruned. It is the one operation that lists its own partition as a
-/// destination.
-fn could_revoke_again(answer: &Answer, own: PartitionId, pools: &Pools) -> bool {
+/// A revocation alone acts on retired and pruned pools. It is the one operation that lists its own partition as a destination.
+fn is_revocation(answer: &Answer, own: PartitionId) -> bool {
     answer.verdict.sent().iter().any(|sent| sent.to == own)
-        && answer.others.iter().any(|(_, pool)| !pools.is_pruned(pool.0 as u32))
 }
 
 impl Side {
@@ -66,7 +64,7 @@ impl Side {
             // Anybody can send an old batch again, so a change of accounts, keys or validators must never be forgotten.
             let goes = !answer.others.is_empty()
                 && is_past(&answer, |_| pools, now)
-                && !(turn.rules.keeps_keys_of_revocations() && could_revoke_again(&answer, self.partition, pools));
+                && !(turn.rules.keeps_keys_of_revocations() && is_revocation(&answer, self.partition));
             (!goes).then(|| summary.v2.pass.keep(&answer.holds, |_| pools, now));
             goes
         };

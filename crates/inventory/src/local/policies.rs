@@ -18,12 +18,7 @@ pub enum Closing {
 }
 
 impl Local<'_> {
-    /// The numbers of these pools, all of which the ledger must have.
-    pub fn known_pools(&self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
-        digests.iter().map(|digest| self.side.pools.find(digest).ok_or(Reason::UnknownPool)).collect()
-    }
-
-    /// Those of them that aren't retired. Another partition may have pruned the rest.
+    /// The numbers of those of these pools that aren't retired. Another partition may have pruned the rest.
     fn pools_on_sale(&mut self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
         let (side, mut pools) = (&mut *self.side, Vec::new());
         for digest in digests {

@@ -25,8 +25,15 @@ impl Local<'_> {
         report: &mut Report,
     ) -> Result<(), Reason> {
         let (mut known, mut by_holder) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (pool, &digest) in self.known_pools(pools)?.into_iter().zip(pools) {
-            let holders = self.side.holders(pool);
+        for &digest in pools {
+            let holders = match self.side.pools.find(&digest) {
+                Some(pool) => self.side.holders(pool),
+                // Its holders are forgotten, and a bundle there outlasts it if another leg's pool is still on sale.
+                None if self.side.summary.rules.revokes_pruned_pools() && self.side.look_for_tombstone(&digest) => {
+                    self.side.peers()
+                }
+                None => return Err(Reason::UnknownPool),
+            };
             known.extend((!holders.is_empty()).then_some(digest));
             holders.into_iter().for_each(|holder| by_holder.entry(holder).or_default().push(digest));
         }

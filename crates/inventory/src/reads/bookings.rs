@@ -25,6 +25,18 @@ pub struct BookingsPage {
     pub next: Option<u64>,
 }
 
+fn only(state: BookingState) -> Booking {
+    Booking {
+        state,
+        holds: Vec::new(),
+        expires_ms: None,
+        cancel_until_ms: None,
+        legs: Vec::new(),
+        on_revoke: None,
+        terms: None,
+    }
+}
+
 impl Inventory {
     /// A booking as the blocks have it.
     pub fn read_booking(&self, account: &str, key: &str) -> Booking {
@@ -34,15 +46,6 @@ impl Inventory {
     /// A hold that is overdue is pending, until it has expired or has lapsed on some side. So is its open replacement.
     pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let Moment { view, now_ms } = at.into();
-        let only = |state| Booking {
-            state,
-            holds: Vec::new(),
-            expires_ms: None,
-            cancel_until_ms: None,
-            legs: Vec::new(),
-            on_revoke: None,
-            terms: None,
-        };
         let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
         let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
@@ -142,6 +145,16 @@ impl Inventory {
         };
         let accounts: BTreeMap<u64, &String> =
             committed.summary.accounts.iter().map(|(name, &number)| (number.into(), name)).collect();
+        let records = &self.book.state.records;
+        let since_ms = |name: &Name| {
+            let found = records.find(name, committed.records.end);
+            let booking = found.first.as_ref()?.0;
+            let made = records.answer(booking).filter(|first| first.holds.iter().any(is_wanted));
+            let mut moves = found.amendments(records, booking).filter(|(_, one)| one.holds.iter().any(is_wanted));
+            made.map(|first| first.time_ms.0)
+                .or_else(|| Some(moves.next()?.1.moment.0.0))
+                .filter(|&time_ms| time_ms > 0)
+        };
         let listed = |account: &str, head: &Head, holds: &[Held<Var>]| {
             let key = holds.iter().any(is_wanted).then(|| head.name.key.to_string())?;
             let details = self.read_legs(ledger, account, &key, at);
@@ -155,10 +168,10 @@ impl Inventory {
                 booking: key,
                 partition,
                 waived_legs: self.waived_legs(&head.name, &details, committed.records.end),
+                since_ms: since_ms(&head.name),
                 details,
             })
         };
-        let records = &self.book.state.records;
         // A booking that was amended is listed at the first record that gave it such units.
         let is_first = |(ordinal, booking): (Ordinal, Ordinal), head: &Head| {
             ordinal == booking
@@ -189,17 +202,36 @@ impl Inventory {
     fn waived_legs(&self, name: &Name, shown: &Booking, end: Ordinal) -> Vec<u16> {
         let records = &self.book.state.records;
         let Ok(live) = Live::find(records, name.clone(), end) else { return Vec::new() };
-        let legs =
-            live.amendments(records, end).into_iter().filter(|amended| amended.waives).map(|amended| amended.leg);
-        legs.filter(|&leg| shown.holds.iter().any(|hold| hold.leg == leg)).map(u16::from).collect()
+        let amendments = live.amendments(records, end);
+        let was_waived = |leg| amendments.iter().any(|amended| amended.waives && amended.leg == leg);
+        // A kept leg has no record of its waiver. Another would do nothing but end the held replacement.
+        let is_free = |leg| {
+            live.answer.trailer.cancel_until.iter().all(|(own, _)| *own != leg) && live.partner(records, end).is_some()
+        };
+        let legs = BTreeSet::from_iter(shown.holds.iter().map(|hold| hold.leg));
+        legs.into_iter().filter(|&leg| was_waived(leg) || is_free(leg)).map(u16::from).collect()
     }
 
     /// A booking as a ledger's operator may see it.
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
+        let at = at.into();
         let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
+        if booking.holds.is_empty() && matches!(booking.state, BookingState::Booked | BookingState::Held) {
+            return only(self.end_of_legs(ledger, account, key, at.view));
+        }
         booking.legs.retain(|note| booking.holds.iter().any(|hold| hold.leg == note.leg));
         Booking { cancel_until_ms: None, ..booking }
+    }
+
+    /// Why a booking that stands has no leg on this ledger any more.
+    fn end_of_legs(&self, ledger: LedgerId, account: &str, key: &str, view: View) -> BookingState {
+        let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
+        let was_revoked = committed.summary.accounts.get(account).zip(Key::new(key)).is_some_and(|(&number, key)| {
+            let found = records.find(&Name { account: Var(number.into()), key }, committed.records.end);
+            found.booking(records).is_some_and(|(booking, ..)| found.revoked_legs(records, booking, Some(ledger)) != 0)
+        });
+        if was_revoked { BookingState::Revoked } else { BookingState::Cancelled }
     }
 
     /// Whether the ledger may have changed a cap or a suspension unknown to this mirror, which older rules tell of them only

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use chimera_ops::wire::{Body, PoolDigest};
-use chimera_ops::{Lot, Pools, Reach};
+use chimera_ops::{Lot, OpKind, Pools, Reach};
 use chimera_types::{Alias, PartitionId};
 
 use crate::channels::Item;
@@ -45,7 +45,9 @@ impl Side {
 
     /// Whether an operator's operation may send that partition anything.
     pub fn may_concern(&self, body: &Body, peer: PartitionId) -> bool {
-        let holds = |digest: &PoolDigest| self.pools.find(digest).is_some_and(|pool| self.is_holder(peer, pool));
+        // A revocation of a pruned pool goes everywhere.
+        let if_absent = body.kind() == OpKind::Revoke && self.summary.rules.revokes_pruned_pools();
+        let holds = |digest: &PoolDigest| self.pools.find(digest).map_or(if_absent, |pool| self.is_holder(peer, pool));
         match (body.reach(), body.pools()) {
             (Reach::Pools, Pools::Digests(digests)) => digests.iter().any(holds),
             (Reach::Pools, Pools::Names(names)) => names.iter().any(|name| holds(&PoolDigest::of(name))),

@@ -104,6 +104,22 @@ fn a_revocation_awaits_a_dead_partner_only_where_the_pool_may_have_bookings() {
 }
 
 #[test]
+fn a_revocation_that_needs_no_order_does_not_wait_behind_one_that_does() {
+    let mut world = World::stocked();
+    world.stock("hotel", "suite", "0-1", "hotel+rail");
+    world.send(trip("a", 1));
+    split(world.main(), HOTEL, &[amend("cancel", "c", "a")]);
+    for (pool, awaited) in [("room", 1), ("suite", 0)] {
+        send_alone(
+            &mut world,
+            json!({"op": "revoke", "key": pool, "ledger": "hotel", "pools": [pool], "reason": "fire"}),
+        );
+        let (app, base) = (&world.main().app, NETWORK.base_chain(HOTEL));
+        assert_eq!(app.orders_by(HOTEL, 0, (base, app.channel(HOTEL, base).received)), Some(awaited));
+    }
+}
+
+#[test]
 fn a_large_side_leaves_in_steps_that_a_restored_replica_goes_on_with() {
     let (mut world, pools) = (World::new(1), ["a", "b", "c", "d"]);
     pools.iter().for_each(|pool| _ = world.stock("hotel", pool, "0-9999", "hotel+rail"));

@@ -108,3 +108,16 @@ fn a_leg_is_not_kept_while_an_order_to_revoke_its_pool_waits() {
     assert_eq!((chain.app.receipts(&block).unwrap().put_off(at, 0), chain.state("b2")), (Some(Reason::Busy), Booked));
     assert_eq!(world.send(keeps_seat).reason, Some(Reason::Revoked));
 }
+
+#[test]
+fn an_operator_reads_how_its_last_leg_has_ended() {
+    let mut world = crate::capping::capped_world();
+    world.send(by_leg("revoked"));
+    world.send(by_leg("cancelled"));
+    world.send(json!({"op": "cancel", "key": "c", "partition": "hotel+rail", "booking": "cancelled", "legs": [1]}));
+    world.send(cancel_train("0"));
+    world.main().commit(Vec::new());
+    let mut states = |key| [HOTEL, RAIL].map(|ledger| world.main().app.read_legs(ledger, ACCOUNT, key, 0).state);
+    assert_eq!(states("revoked"), [BookingState::Booked, BookingState::Revoked]);
+    assert_eq!(states("cancelled"), [BookingState::Booked, BookingState::Cancelled]);
+}

@@ -35,6 +35,9 @@ fn feeds(world: &mut World, ledger: LedgerId) -> [Vec<Change>; 2] {
 
 fn reckon(statement: &Outcome, changes: &[Change], earlier: Option<&Outcome>) -> Result<(), Mismatch> {
     let mut reckoning = Reckoning::new(statement, earlier)?;
+    // Only an account's feed has the legs of two ledgers.
+    let ledgers = changes.iter().flat_map(|change| &change.holds).map(|hold| &hold.ledger);
+    reckoning = reckoning.of_own_feed(std::collections::BTreeSet::from_iter(ledgers).len() > 1);
     changes.iter().for_each(|change| reckoning.add(change));
     reckoning.finish()
 }
@@ -202,5 +205,19 @@ fn the_feeds_add_up_after_a_recovery_from_any_point() {
         disaster.recover(&papers);
         assert_eq!(disaster.kept.main().state("c"), BookingState::Cancelled);
         counts(&mut disaster.kept);
+    }
+}
+
+#[test]
+fn a_bill_cannot_hide_a_change_behind_another_ledgers_amendment_or_release() {
+    let mut world = capped_world();
+    world.send(trip("a", 1));
+    let (drawn, [_, bill]) = (draw(&mut world, HOTEL), feeds(&mut world, HOTEL));
+    let added = Change { booking: "never made".into(), ..bill[0].clone() };
+    let amended = Some(Amendment { ledger: "rail".into(), leg: 1, waive: false, mark: None });
+    let released = vec![Hold { leg: 1, ledger: "rail".into(), pool: "seat".into(), units: vec![7] }];
+    assert_eq!(reckon(&drawn, &bill, None), Ok(()));
+    for forged in [Change { amended, ..added.clone() }, Change { released, ..added }] {
+        assert_eq!(reckon(&drawn, &[bill[0].clone(), forged], None), Err(Mismatch::Uncovered));
     }
 }

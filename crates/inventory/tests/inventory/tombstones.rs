@@ -306,5 +306,20 @@ fn a_revocation_keeps_its_key_for_as_long_as_a_repeat_could_end_a_later_bundle()
     let [pruned, kept] = revocations.map(|(revoke, height)| (world.send(revoke), height));
     wait(world.main(), 0);
     assert_eq!(["h1/day-3", "h999/day-8"].map(|key| world.main().state(key)), [BookingState::Booked; 2]);
-    assert_eq!((pruned.0.reason, kept.0.height), (Some(Reason::UnknownPool), kept.1));
+    assert_eq!((pruned.0.height, kept.0.height), (pruned.1, kept.1));
+}
+
+#[test]
+fn a_revocation_reaches_a_bundle_on_a_pool_that_the_base_chain_has_pruned() {
+    let (mut world, _) = stocked();
+    world.send(stay("long", &["h1/day-3"]));
+    order_retirement(&mut world);
+    world.carry();
+    pass_days(&mut world, 30);
+    assert!(has(&mut world, "hotel+rail", "h1/day-3") && !has(&mut world, "hotel", "h1/day-3"));
+    let revoke = |pool| json!({"op": "revoke", "key": pool, "ledger": "hotel", "pools": [pool], "reason": "works"});
+    assert_eq!(world.send(revoke("mistyped")).reason, Some(Reason::UnknownPool));
+    assert_eq!(world.send(revoke("h1/day-3")).status, Status::Committed);
+    pass_days(&mut world, 1);
+    assert_eq!(world.main().state("long"), BookingState::Revoked);
 }

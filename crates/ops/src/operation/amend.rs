@@ -2,7 +2,7 @@
 //!
 //! On the wire its new units are a bundle of one leg, which replaces only that leg. So it chooses and pulls them as a booking does.
 
-use chimera_types::{LedgerId, Rules};
+use chimera_types::{Hash, LedgerId, Rules};
 use serde_json::json;
 
 use super::book::option_constraints;
@@ -21,6 +21,9 @@ bodies! {
         pub booking: String,
         /// Counts from 0, over all of the booking's legs.
         pub leg: u8,
+        /// All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub from: Vec<LegUnits>,
         /// The units that the leg gets in place of its own, which it may get again.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub to: Option<Destination>,
@@ -32,6 +35,12 @@ bodies! {
         pub mark: Option<String>,
         /// Shown in the feeds.
         pub reason: String,
+    }
+
+    /// What a leg has in one pool.
+    pub struct LegUnits {
+        pub pool: String,
+        pub units: Vec<u16>,
     }
 
     /// Either `pools` with `count` or `units`, or `any_of`, as in a leg.
@@ -75,6 +84,9 @@ impl Json for AmendLeg {
         if usize::from(self.leg) >= LEGS.most {
             return Err(OpError::invalid("leg", "is no leg's number"));
         }
+        if self.from.len() > OPTION_POOLS.most {
+            return Err(OpError::invalid("from", "has more pools than any leg"));
+        }
         match &self.to {
             Some(to) if to.any_of.iter().any(|option| option.offer.is_some()) => {
                 Err(OpError::invalid("to.any_of", "takes no offers"))
@@ -94,7 +106,10 @@ impl Json for AmendLeg {
         ]);
         let own = Constraints::default().field("leg", json!({"minimum": 0, "maximum": LEGS.most - 1}));
         let changes = [given(&["to"], &[]), given(&["waive"], &[]), given(&["mark"], &[])];
-        own.field("mark", text(MARK)).any_of(changes).part("Destination", to)
+        own.field("from", json!({"maxItems": OPTION_POOLS.most}))
+            .field("mark", text(MARK))
+            .any_of(changes)
+            .part("Destination", to)
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
@@ -102,14 +117,20 @@ impl Json for AmendLeg {
     }
 
     fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {
-        self.to.iter_mut().flat_map(|to| to.pools.iter_mut().chain(to.any_of.iter_mut().flat_map(|one| &mut one.pools)))
+        let new = self
+            .to
+            .iter_mut()
+            .flat_map(|to| to.pools.iter_mut().chain(to.any_of.iter_mut().flat_map(|one| &mut one.pools)));
+        new.chain(self.from.iter_mut().map(|old| &mut old.pool))
     }
 }
 
 impl Write for AmendLeg {
     fn compile(&self, network: &Network, _: Option<Salt>) -> Result<Body, OpError> {
         let replaces = Some(Box::new(wire_key(&self.booking)?));
-        let mut bundle = Bundle { replaces, amended_leg: Some(self.leg), ..Bundle::default() };
+        let from = self.from.iter().map(|old| (PoolDigest::of(&old.pool), old.units.iter().copied().collect()));
+        let amended_from = (!self.from.is_empty()).then(|| Box::new(AmendBody::digest_of(from)));
+        let mut bundle = Bundle { replaces, amended_leg: Some(self.leg), amended_from, ..Bundle::default() };
         if let Some(to) = &self.to {
             bundle.push_leg(0, ledger_named(network, "ledger", &self.ledger)?, &to.as_leg());
         }
@@ -123,6 +144,13 @@ impl Write for AmendLeg {
 }
 
 impl AmendBody {
+    /// Of a leg's units, whatever the order of its pools.
+    pub fn digest_of(leg: impl Iterator<Item = (PoolDigest, Units)>) -> Hash {
+        let mut leg = Vec::from_iter(leg);
+        leg.sort_by_key(|(pool, _)| pool.0);
+        Hash::of("chimera/1/leg", &leg)
+    }
+
     pub fn leg(&self) -> u8 {
         self.bundle.amended_leg.unwrap_or_default()
     }
@@ -132,10 +160,11 @@ impl AmendBody {
     }
 
     fn is_one_leg_of(&self, ledger: LedgerId) -> bool {
-        let Bundle { replaces, amended_leg, choices, pools, advice, .. } = self.bundle.clone();
+        let Bundle { replaces, amended_leg, amended_from, choices, pools, advice, .. } = self.bundle.clone();
         let is_by_digest = pools.iter().all(|pool| matches!(pool, PoolRef::Digest(_)));
         (replaces.is_some() && amended_leg.is_some_and(|leg| usize::from(leg) < LEGS.most) && is_by_digest)
-            && self.bundle == Bundle { replaces, amended_leg, choices, pools, advice, ..Bundle::default() }
+            && self.bundle
+                == Bundle { replaces, amended_leg, amended_from, choices, pools, advice, ..Bundle::default() }
             && self.bundle.legs().count() <= 1
             && self.bundle.named_ledgers(&[ledger]).is_some()
     }
@@ -153,7 +182,7 @@ impl Form for AmendBody {
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {
-        rules.amends_legs()
+        rules.amends_legs() && (rules.amends_only_from() || self.bundle.amended_from.is_none())
     }
 
     fn booking(&self) -> Option<&Key> {

@@ -1,16 +1,18 @@
 //! `chimera amend`: an operator changes its leg of one booking, or of all that stand on some pools.
 //!
 //! It lists the bookings, and sends an `amend` for each leg that it would change. A leg that has moved is in no later
-//! list, and the list shows waivers and marks, so running the command again does just what is left.
+//! list, and the list shows waivers and marks, so running the command again does just what is left. Its key covers the rest:
+//! a leg that was served, and has been changed back since, or one that came later.
 
+mod attempts;
 mod ways;
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::{
-    AmendLeg, BookingState, Close, Destination, Hold, ListBookings, Listed, OpKind, Operation, Outcome, Status,
-    UnitList, Units,
+    AmendLeg, BookingState, Close, Destination, Hold, LegUnits, ListBookings, Listed, OpKind, Operation, Outcome,
+    Reason, Status, UnitList, Units,
 };
 use serde_json::json;
 
@@ -18,8 +20,7 @@ use self::ways::Ways;
 use super::control::{Selected, Selection};
 use super::ending::{TurnedAway, is_pending};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
-use super::{bulk, catalog, manifest};
-use crate::progress;
+use super::{catalog, manifest};
 
 #[derive(clap::Args)]
 #[command(mut_group("which", |which| which.arg("booking")))]
@@ -78,6 +79,7 @@ struct Change {
 struct Found {
     amend: AmendLeg,
     holds: Vec<Hold>,
+    since_ms: Option<u64>,
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -99,11 +101,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn amend_all(
-    selected: Selected,
+    mut selected: Selected,
     (blank, ways): (AmendLeg, Ways),
     units: Option<UnitList>,
     keep_open: bool,
 ) -> Result<ExitCode> {
+    if !selected.dry_run {
+        selected.keys.make_known();
+    }
     let Selected { connection, ledger, keys, pools, dry_run, json, .. } = &selected;
     let blank = AmendLeg { ledger: ledger.clone(), ..blank };
     let wanted = units.as_ref().map_or(Ok(Units::every()), UnitList::parse)?;
@@ -116,39 +121,43 @@ async fn amend_all(
         let close = |key, ledger, pools| {
             Operation::Close(Close { key, ledger, pools, units: units.clone(), spare_later: false })
         };
-        selected.in_chunks("Closed", close).await?;
+        selected.in_chunks("Closed to amend", close).await?;
     }
 
     let names = std::collections::BTreeSet::from_iter(pools);
     let is_selected = |hold: &Hold| names.contains(&hold.pool);
     let is_covered =
         |hold: &Hold| is_selected(hold) && !wanted.intersection(&hold.units.iter().copied().collect()).is_empty();
-    let (mut legs, mut report) = (Vec::new(), Report { json: *json, ..Report::default() });
+    let (mut legs, mut report) = (Vec::new(), Report { json: *json, advice: keys.advice(), ..Report::default() });
     let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
     // The partitions that answer are served, even if another is dark.
-    let listing = manifest::visit(connection, list, |Listed { account, booking, partition, details, waived_legs }| {
-        let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
-        if details.state == BookingState::Pending {
-            return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
-        }
-        for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
-            let leg = holds[0].leg;
-            let mark = details.legs.iter().find(|note| note.leg == leg).and_then(|note| note.mark.as_deref());
-            let changes_terms = (blank.waive && !waived_legs.contains(&leg.into()))
-                || blank.mark.as_ref().is_some_and(|new| new != mark.unwrap_or_default());
-            match ways.of(holds, is_selected) {
-                // Even an amendment that changes nothing would end the booking's held replacement.
-                Ok(None) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
-                Ok(to) => {
-                    let mut amend = AmendLeg { leg, to, ..of_booking.clone() };
-                    amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
-                    legs.push(Found { amend, holds: holds.into() });
-                }
-                Err(why) => report.leave(&of_booking, Some(leg), "refused", why)?,
+    let listing =
+        manifest::visit(connection, list, |Listed { account, booking, partition, details, waived_legs, since_ms }| {
+            let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
+            if details.state == BookingState::Pending {
+                return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
             }
-        }
-        Ok(())
-    });
+            for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
+                let leg = holds[0].leg;
+                let mark = details.legs.iter().find(|note| note.leg == leg).and_then(|note| note.mark.as_deref());
+                let changes_terms = (blank.waive && !waived_legs.contains(&leg.into()))
+                    || blank.mark.as_ref().is_some_and(|new| new != mark.unwrap_or_default());
+                match ways.of(holds, is_selected) {
+                    // Even an amendment that changes nothing would end the booking's held replacement.
+                    Ok(None) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
+                    Ok(to) => {
+                        let from =
+                            holds.iter().map(|hold| LegUnits { pool: hold.pool.clone(), units: hold.units.clone() });
+                        let from = if to.is_some() { from.collect() } else { Vec::new() };
+                        let mut amend = AmendLeg { leg, from, to, ..of_booking.clone() };
+                        amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
+                        legs.push(Found { amend, holds: holds.into(), since_ms });
+                    }
+                    Err(why) => report.leave(&of_booking, Some(leg), "refused", why)?,
+                }
+            }
+            Ok(())
+        });
     let listing = listing.await;
     match dry_run {
         true => legs.iter().try_for_each(|found| print_plan(found, *json))?,
@@ -159,7 +168,7 @@ async fn amend_all(
         (false, true) => {}
         (false, false) => println!("{report}"),
     }
-    listing.context("some bookings may be left; run the command again").map(|_| report.exit_code())
+    listing.with_context(|| format!("some bookings may be left; {}", keys.advice())).map(|_| report.exit_code())
 }
 
 /// Nothing is closed for amendments that would be turned away, or for a mistyped `--to`.
@@ -180,7 +189,7 @@ async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bo
     tokio::try_join!(selected.ensure_known(), are_known).map(drop)
 }
 
-fn print_plan(Found { amend, holds }: &Found, json: bool) -> Result<()> {
+fn print_plan(Found { amend, holds, .. }: &Found, json: bool) -> Result<()> {
     if json {
         return print_json(&Operation::Amend(amend.clone()));
     }
@@ -197,23 +206,25 @@ fn title(AmendLeg { booking, account, partition, .. }: &AmendLeg, leg: Option<u8
     format!("{} of {} in {partition}{leg}", printable(booking), printable(account))
 }
 
-async fn send(Selected { connection, ledger, .. }: &Selected, legs: &[Found], report: &mut Report) -> Result<()> {
-    let (bar, mut answers) = (progress::bar("Amending", legs.len()), Vec::new());
-    let operations = legs.iter().map(|found| Operation::Amend(found.amend.clone()));
-    let sent = bulk::send(connection.operator(ledger), operations, |position, answer| {
-        bar.inc(1);
-        answers.push((position, bulk::written(answer)));
-    });
-    sent.await;
-    drop(bar);
-    answers.sort_by_key(|(position, _)| *position);
-    answers.into_iter().try_for_each(|(position, answer)| report.add(&legs[position].amend, answer))
+async fn send(selected: &Selected, legs: &[Found], report: &mut Report) -> Result<()> {
+    let Selected { connection, ledger, keys, .. } = selected;
+    let first_ms = attempts::first_run_ms(connection, ledger, keys.of("Begun", &[])).await;
+    let first_ms = first_ms.with_context(|| format!("no leg was amended in this run; {}", keys.advice()))?;
+    let (later, legs): (Vec<_>, Vec<_>) =
+        legs.iter().partition(|found| first_ms.is_some() && found.since_ms > first_ms);
+    for Found { amend, .. } in later {
+        report.leave(amend, Some(amend.leg), "refused", "it came after this key's first run, and needs another key")?;
+    }
+    let amends = Vec::from_iter(legs.iter().map(|found| found.amend.clone()));
+    let answers = attempts::send(connection, ledger, &amends).await;
+    amends.iter().zip(answers).try_for_each(|(amend, answer)| report.add(amend, answer))
 }
 
 /// It lists what is left. As JSON it has a line for every leg.
 #[derive(Default)]
 struct Report {
     json: bool,
+    advice: String,
     amended: usize,
     unchanged: usize,
     refused: usize,
@@ -232,6 +243,9 @@ impl Report {
                     "status": "committed", "holds": holds,
                 });
                 if self.json { print_json(&line) } else { Ok(()) }
+            }
+            Ok(Outcome { reason: Some(Reason::UnknownLeg), .. }) if !self.json => {
+                self.leave(amend, Some(*leg), "refused", "it has changed since it was listed")
             }
             Ok(refusal) if self.json => self.leave(amend, Some(*leg), "refused", refusal.reason),
             Ok(refusal) => self.leave(amend, Some(*leg), "refused", words(refusal.reason)),
@@ -284,7 +298,7 @@ impl std::fmt::Display for Report {
         }
         match self.refused + self.pending + self.failed {
             0 => Ok(()),
-            left => write!(f, " To try the other {left} again, repeat the command with no --key or a new one."),
+            left => write!(f, " To try the other {left} again, {}.", self.advice),
         }
     }
 }

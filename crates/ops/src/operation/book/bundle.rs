@@ -69,6 +69,8 @@ pub struct Bundle {
     pub revokes_by_leg: bool,
     /// In an [`crate::AmendBody`]: the only leg that it replaces. No rule of sale then applies.
     pub amended_leg: Option<u8>,
+    /// There too: the [digest](crate::AmendBody::digest_of) of what that leg must have.
+    pub amended_from: Option<Box<Hash>>,
     /// In order of their [positions](Bundle::offer_at).
     pub offers: Vec<(u8, Offer)>,
     pub advice: Option<Box<Advice>>,
@@ -92,6 +94,7 @@ const HAS_KEPT: u8 = 1;
 const REVOKES_BY_LEG: u8 = 2;
 const AMENDS: u8 = 4;
 const HAS_OFFERS: u8 = 8;
+const AMENDS_FROM: u8 = 16;
 
 impl BorshSerialize for Bundle {
     #[inline]
@@ -101,6 +104,7 @@ impl BorshSerialize for Bundle {
         } = self;
         let more = if kept.is_empty() { 0 } else { HAS_KEPT } | if *revokes_by_leg { REVOKES_BY_LEG } else { 0 };
         let more = more | self.amended_leg.map_or(0, |_| AMENDS) | if self.offers.is_empty() { 0 } else { HAS_OFFERS };
+        let more = more | self.amended_from.as_ref().map_or(0, |_| AMENDS_FROM);
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
@@ -115,6 +119,7 @@ impl BorshSerialize for Bundle {
         (more != 0).then(|| more.serialize(writer)).transpose()?;
         (more & HAS_KEPT != 0).then(|| kept.serialize(writer)).transpose()?;
         self.amended_leg.iter().try_for_each(|leg| leg.serialize(writer))?;
+        self.amended_from.iter().try_for_each(|from| from.serialize(writer))?;
         (more & HAS_OFFERS != 0).then(|| self.offers.serialize(writer)).transpose()?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
@@ -150,7 +155,7 @@ impl Bundle {
         self.pools.read_over(reader)?;
         self.kept.clear();
         self.offers.clear();
-        (self.revokes_by_leg, self.amended_leg) = (false, None);
+        (self.revokes_by_leg, self.amended_leg, self.amended_from) = (false, None, None);
         if parts & HAS_MORE != 0 {
             self.read_more(reader)?;
         }
@@ -174,7 +179,7 @@ impl Bundle {
     #[cold]
     fn read_more(&mut self, reader: &mut impl Read) -> io::Result<()> {
         let more = u8::deserialize_reader(reader)?;
-        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS) != 0 {
+        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS | AMENDS_FROM) != 0 {
             return Err(malformed("a booking has unknown parts"));
         }
         if more & HAS_KEPT != 0 {
@@ -182,6 +187,7 @@ impl Bundle {
         }
         self.revokes_by_leg = more & REVOKES_BY_LEG != 0;
         self.amended_leg = (more & AMENDS != 0).then(|| u8::deserialize_reader(reader)).transpose()?;
+        self.amended_from = (more & AMENDS_FROM != 0).then(|| Box::deserialize_reader(reader)).transpose()?;
         if more & HAS_OFFERS != 0 {
             self.offers = Vec::deserialize_reader(reader)?;
         }
@@ -277,7 +283,7 @@ impl Form for Bundle {
 
     fn is_valid(&self, site: Site) -> bool {
         let ledgers = site.ledgers();
-        self.amended_leg.is_none()
+        (self.amended_leg.is_none() && self.amended_from.is_none())
             && self.has_valid_offers()
             && self.named_ledgers(&ledgers) == Some((1 << ledgers.len()) - 1)
     }
@@ -286,6 +292,7 @@ impl Form for Bundle {
         (rules.proves_refusals() || self.held_elsewhere().is_none())
             && (rules.blames_short_legs() || self.short_leg().is_none())
             && (rules.gives_up_bookings() || !self.gives_up)
+            && (rules.amends_only_from() || self.amended_from.is_none())
             && (rules.takes_offers() || self.offers.is_empty())
             && (rules.keeps_legs() || (self.kept.is_empty() && !self.revokes_by_leg))
     }
