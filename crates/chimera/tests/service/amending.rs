@@ -88,7 +88,7 @@ fn a_final_error_is_not_called_pending() {
     crate::common::eventually("the token", || {
         (site.run("reader", "bookings --ledger hotel D/08-01").code == 0).then_some(())
     });
-    let said = site.run("reader", "amend --ledger hotel D/08-01 --waive --reason late").exits(1).out;
+    let said = site.run("reader", "amend --ledger hotel D/08-01 --waive --reason late").exits(1).err;
     assert!(said.contains("unauthorized"), "{said}");
 }
 

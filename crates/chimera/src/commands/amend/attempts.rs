@@ -21,8 +21,7 @@ pub async fn first_run_ms(connection: &Connection, ledger: &str, key: String) ->
     let (ledger, partition) = (ledger.to_owned(), ledger.to_owned());
     let none = AmendLeg { key, ledger, partition, account, booking, waive: true, reason, ..AmendLeg::default() };
     let refusal = bulk::written(connection.operator(&none.ledger).send(Operation::Amend(none)).await)?;
-    let block = refusal.certificate.and_then(|own| own.proof).context("the refusal has no block")?.header.draft.clone();
-    Ok((block.height <= before).then_some(block.time_ms))
+    Ok(refusal.time_ms.filter(|_| refusal.height <= Some(before)))
 }
 
 /// The answers, in order.
