@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `reply`, `errors`, `status` | answers, and the mailboxes that take them to a client |
 //! | `budget` | the bound on what connections hold in memory |
-//! | `succession` | whether a new validator set would have a running quorum, for `http` and the commands |
+//! | `hindrances`, `succession` | whether a new validator set would have a running quorum, for `http` and the commands |
 //! | `shared`, `troubles` | the network, keys, draining and health, which all threads share |
 //! | `view` | how the API reads one partition, at a validator or a follower |
 //! | `batcher` | one key's writes in a partition, from signed batches to certificates |
@@ -30,6 +30,7 @@ pub mod status;
 
 mod reply;
 
+pub mod hindrances;
 mod shared;
 pub mod succession;
 

@@ -8,6 +8,7 @@ use anyhow::Result;
 use chimera_node::roll::{Response, call_from_outside};
 use chimera_types::{Card, Identity, LedgerId, Network, ValidatorSet};
 
+use crate::hindrances::{Answers, Examiner};
 use crate::status::{Absence, CLOCK_ERROR_MAX_MS, LedgerStatus, ValidatorStatus};
 
 /// How long members that a change needs may seem absent, which is time for three roll calls.
@@ -24,11 +25,11 @@ pub fn of_members(ledger: &LedgerStatus) -> Prospects {
 }
 
 /// Why a change from `set` to `next` could end the ledger. If the members aren't enough, it calls the others, and adds
-/// what they say to `prospects`.
+/// what they say to `prospects`. Without an `examiner` it can't see what would keep them from opened partitions.
 pub fn objection(
     network: &Network,
     (set, next): (&ValidatorSet, &ValidatorSet),
-    rules: u32,
+    (rules, examiner): (u32, Option<&Examiner>),
     prospects: &mut Prospects,
     wait_max: Duration,
 ) -> Result<Option<String>> {
@@ -40,9 +41,25 @@ pub fn objection(
     // A member's new card may have a wrong address, at which the others would look for it.
     let has_moved = |card: &&Card| set.validators.iter().any(|v| v.card.identity == card.identity && v.card != **card);
     cards().filter(has_moved).for_each(|card| drop(prospects.remove(&card.identity)));
+    let examine = |cards: &[&Card], prospects: &mut Prospects| {
+        let cards = Vec::from_iter(cards.iter().copied().filter(|card| prospects.get(&card.identity) == Some(&None)));
+        let Some(examiner) = examiner.filter(|_| !cards.is_empty()) else { return anyhow::Ok(()) };
+        let flaws = |answers: &Answers| {
+            Vec::from_iter(
+                cards.iter().map(|card| (card.identity, examiner.flaw(network, answers.get(&card.identity)))),
+            )
+        };
+        let are_enough =
+            |answers: &_| shortfall(next, &prospects.clone().into_iter().chain(flaws(answers)).collect()).is_none();
+        let answers = examiner.ask((network, set.id.ledger), &cards, wait_max, are_enough)?;
+        prospects.extend(flaws(&answers));
+        Ok(())
+    };
+    examine(&Vec::from_iter(cards()), prospects)?;
     if shortfall(next, prospects).is_some() {
         let newcomers: Vec<_> = cards().filter(|card| !prospects.contains_key(&card.identity)).collect();
         prospects.extend(of_newcomers(network, (set.id.ledger, rules), &newcomers, wait_max)?);
+        examine(&newcomers, prospects)?;
     }
     Ok(shortfall(next, prospects))
 }

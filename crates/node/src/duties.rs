@@ -54,8 +54,11 @@ impl Duties {
     /// Whether the process may run this partition once it has opened.
     pub fn may_open(&self, partition: PartitionId) -> bool {
         let has_key = || !matches!(self.role, Role::Follower { .. }) || !self.keys_in(partition).is_empty();
-        (partition.is_opened() && self.network.knows(partition) && has_key())
-            && (!self.is_selective || self.allowed.contains(&partition))
+        partition.is_opened() && self.network.knows(partition) && has_key() && !self.omits(partition)
+    }
+
+    pub fn omits(&self, partition: PartitionId) -> bool {
+        self.is_selective && !self.allowed.contains(&partition)
     }
 
     /// A gateway's keys in an opened partition are those that it has for its ledgers' base chains, the account's last.

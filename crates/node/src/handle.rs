@@ -116,6 +116,11 @@ impl<R> Handle<R> {
         self.0.omitted.lock().contains(&ledger)
     }
 
+    /// Whether its config lists partitions, and not this one.
+    pub fn omits_partition(&self, partition: PartitionId) -> bool {
+        self.0.duties().omits(partition)
+    }
+
     /// The ledgers that its config agrees to serve.
     pub fn configured_ledgers(&self) -> Vec<LedgerId> {
         self.0.duties().served.clone()

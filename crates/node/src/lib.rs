@@ -23,6 +23,7 @@ mod gateway_log;
 mod handle;
 mod handover_store;
 mod hearsay;
+pub mod hindrances;
 mod hook;
 mod journals;
 mod kinds;

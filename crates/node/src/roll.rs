@@ -18,9 +18,10 @@ use chimera_types::{
     encode,
 };
 
+use crate::hindrances::{Hindrances, HindrancesQuestion};
 use crate::particulars::{LedgerTag, Particulars};
 
-/// Longer ones are ignored, unless they bring a page or sides.
+/// Longer ones are ignored, unless they bring a page, sides or demands.
 const BYTES_MAX: usize = 2_048;
 /// So many fit in an inquiry.
 pub const INQUIRY_POOLS_MAX: usize = 100;
@@ -72,6 +73,9 @@ pub enum RollCall {
     Ledgers(Vec<LedgerTag>, Vec<LedgerTag>),
     /// Asks a base chain whether it allows all members of a partition, which the caller's account has declared. A `Ruling` answers.
     Consent(u64, PartitionId),
+    /// Asks a base chain's validator, or one that is to become that.
+    WhatHinders(HindrancesQuestion),
+    Hindrances(Hindrances),
 }
 
 /// Asks any base chain's validator in which partitions it has seen a ledger open its side, for that ledger's recovery.
@@ -176,7 +180,9 @@ impl RollCall {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<RollCall> {
+        let operator = (Identity([0; 32]), Signature([0; 64]));
         let long = [
+            RollCall::WhatHinders(HindrancesQuestion { demands: Default::default(), operator }),
             RollCall::Restore(0, None),
             RollCall::Sides(SidesAnswer { stuck_at: None, handovers: Vec::new(), openings: None }),
         ];
@@ -250,15 +256,30 @@ impl Outsider {
     pub fn ask<T>(
         &mut self,
         cards: &[&Card],
+        question: (Option<&Message>, RollCall),
+        wait_max: Duration,
+        read: impl FnMut(Identity, RollCall) -> Option<T>,
+    ) -> Result<BTreeMap<Identity, T>> {
+        self.ask_until(cards, question, wait_max, read, |_| false)
+    }
+
+    /// The same, but it waits for no more answers once they `are_enough`.
+    pub fn ask_until<T>(
+        &mut self,
+        cards: &[&Card],
         (news, question): (Option<&Message>, RollCall),
         wait_max: Duration,
         mut read: impl FnMut(Identity, RollCall) -> Option<T>,
+        are_enough: impl Fn(&BTreeMap<Identity, T>) -> bool,
     ) -> Result<BTreeMap<Identity, T>> {
         let endpoint = &mut self.endpoint;
         cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
         let call = Bytes::from(encode(&Message::RollCall(question.encode())));
         let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
-        while start.elapsed() < wait_max && cards.iter().any(|card| !answers.contains_key(&card.identity)) {
+        while start.elapsed() < wait_max
+            && !are_enough(&answers)
+            && cards.iter().any(|card| !answers.contains_key(&card.identity))
+        {
             if start.elapsed() >= due {
                 due += REPEAT_INTERVAL;
                 let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));

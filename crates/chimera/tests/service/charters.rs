@@ -29,7 +29,7 @@ impl Site {
     }
 
     /// Writes `FILE.json` with no gateway's help.
-    fn write_charter(&self, name: &str, validator: &str, flags: &str, file: &str) -> Ran {
+    pub fn write_charter(&self, name: &str, validator: &str, flags: &str, file: &str) -> Ran {
         self.local(&format!("keygen operator {name}"));
         let cards = [validator, &format!("{name}.operator"), "../keys/marketplace.account"];
         let cards = cards.map(|of| format!("--cards {of}.card.json")).join(" ");

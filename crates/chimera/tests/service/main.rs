@@ -11,6 +11,7 @@ mod false_additions;
 mod first_start;
 mod handovers;
 mod health;
+mod hindrances;
 mod importing;
 mod joining;
 mod late_directory;

@@ -11,7 +11,7 @@ use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
 use super::tokens::Roles;
-use super::vetting::{Checks, vet};
+use super::vetting::{Checks, names_a_charter, vet};
 use crate::batcher::Write;
 use crate::errors::{self, unauthorized};
 use crate::queries::{Query, Read};
@@ -234,6 +234,10 @@ impl<'a> Intake<'a> {
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }
             (Operation::Upgrade(consent), Some(ledger)) if consent.rules >= chimera_types::Rules::FLOOR.number() => {
+                let checks = Checks { quorum: true, same_weights: false };
+                tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
+            }
+            (Operation::AllowPartners(_), Some(ledger)) if names_a_charter(&write.command.body) => {
                 let checks = Checks { quorum: true, same_weights: false };
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }

@@ -2,28 +2,32 @@
 //!
 //! The change then leaves with the number of the set that it was checked against, and has no effect on any other.
 //! A consent to new rules is held back too, until a quorum is seen to know them. No block that has it could commit before.
+//! So is a consent to a partner, until a quorum is seen to have no other ledger of its name or number.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use chimera_node::hindrances::{CharterClaim, Demands};
 use chimera_ops::wire::Body;
-use chimera_ops::{ErrorCode, OpError, SetValidatorsBody, UpgradeBody};
-use chimera_types::{Epoch, Identity, LedgerId, PartitionId, ValidatorSet};
+use chimera_ops::{AllowPartnersBody, ErrorCode, OpError, SetValidatorsBody, UpgradeBody};
+use chimera_types::{Card, Charter, Epoch, Identity, LedgerId, PartitionId, ValidatorSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::status::{gather, reports};
 use crate::batcher::{Vetted, Write};
 use crate::errors;
+use crate::hindrances::{Examiner, has_quorum_for};
 use crate::reply::{Answer, Outbox};
-use crate::router::{Job, Roll, Router, Statements};
+use crate::router::{Job, Recalled, Roll, Router, Statements};
 use crate::status::{Absence, Status, TroubleKind};
 use crate::succession::{self, SILENCE_WAIT_MAX};
 
 const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A roll call and a call to the newcomers. The first is made however soon the client stops waiting.
 const ATTEMPT_TIME_MAX: Duration = Duration::from_millis(3_500);
+const CHARTER: &str = "charter";
 const ATTEMPT_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -64,14 +68,14 @@ async fn check(
     let (start, (sender, recalled)) = (Instant::now(), oneshot::channel());
     let key = write.command.key.clone();
     router.send(base, &mut vec![Job::Recall { ledger, key, sender }], &mut Outbox::default());
-    let Ok(Ok((set, is_repeat))) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
+    let Ok(Ok(recalled)) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
         return Err(errors::unconfirmed());
     };
-    let epoch = set.id.epoch;
-    if is_repeat {
+    let (set, epoch) = (&recalled.set, recalled.set.id.epoch);
+    if recalled.is_repeat {
         return Ok(epoch);
     }
-    if checks.same_weights && changes_weights(&write.command.body, &set) {
+    if checks.same_weights && changes_weights(&write.command.body, set) {
         return Err(OpError::invalid("validators", "another change has removed or reweighed one of these"));
     }
     if !checks.quorum {
@@ -83,13 +87,15 @@ async fn check(
             &Body::Upgrade(UpgradeBody { rules }) => {
                 attempt_consent(router, ledger, rules, &mut able).await.map(|()| epoch)
             }
-            change => attempt(router, ledger, change, &mut able).await,
+            Body::AllowPartners(allow) => attempt_partners(router, &recalled, allow).await.map(|()| epoch),
+            change => attempt(router, &recalled, change, &mut able).await,
         };
         // The weights were compared with the recalled set alone.
         if checks.same_weights && verdict.as_ref().is_ok_and(|&seen| seen != epoch) {
             return Err(errors::validators_changed());
         }
-        if verdict.is_ok() || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
+        let is_final = verdict.as_ref().err().is_none_or(|error| error.field.as_deref() == Some(CHARTER));
+        if is_final || start.elapsed() >= SILENCE_WAIT_MAX || Instant::now() + ATTEMPT_TIME_MAX > deadline {
             return verdict;
         }
         sleep(ATTEMPT_GAP).await;
@@ -99,6 +105,55 @@ async fn check(
 fn changes_weights(body: &Body, set: &ValidatorSet) -> bool {
     let weight_of = |name: &str| set.validators.iter().find(|own| own.card.name == name).map(|own| own.weight);
     matches!(body, Body::SetValidators(SetValidatorsBody { changes, .. }) if changes.iter().any(|new| weight_of(&new.name) != Some(new.weight)))
+}
+
+pub fn names_a_charter(body: &Body) -> bool {
+    matches!(body, Body::AllowPartners(allow) if allow.partners.iter().any(|(_, charter)| charter.is_some()))
+}
+
+/// Asks about the `new` charters and those that the ledger needs already, unless there is nothing to ask.
+fn examiner(router: &Router, recalled: &Recalled, new: &[&Arc<Charter>]) -> Option<Examiner> {
+    let (ledger, network) = (recalled.set.id.ledger, router.shared().network());
+    let own = network.charters().map(|known| known.0).filter(|charter| charter.number() == ledger);
+    let needed = recalled.charters.iter().filter(|known| known.1).map(|known| &known.0);
+    let charters = Vec::from_iter(new.iter().copied().chain(needed).chain(own).map(|one| CharterClaim::of(one)));
+    let sides = if new.is_empty() { recalled.sides.clone() } else { Vec::new() };
+    let operator = router.shared().authority.signers.get(&Some(ledger))?.1.clone();
+    (!(charters.is_empty() && sides.is_empty())).then_some(Examiner { operator, demands: Demands { charters, sides } })
+}
+
+async fn attempt_partners(router: &Router, recalled: &Recalled, allow: &AllowPartnersBody) -> Result<(), OpError> {
+    // The ledger itself refuses a rival of a charter that it has had.
+    let is_first = |new: &&Arc<Charter>| recalled.charters.iter().all(|known| known.0.number() != new.number());
+    let is_named = |known: &&Arc<Charter>| allow.partners.contains(&(known.number(), Some(known.id())));
+    let unused = recalled.charters.iter().filter(|known| !known.1).map(|known| &known.0);
+    let new = Vec::from_iter(allow.charter.iter().filter(is_first).chain(unused.filter(is_named)));
+    let Some(examiner) = examiner(router, recalled, &new).filter(|_| !new.is_empty()) else { return Ok(()) };
+    let (set, network) = (recalled.set.clone(), router.shared().network());
+    let new = Vec::from_iter(new.iter().map(|charter| charter.number()));
+    let verdict = tokio::task::spawn_blocking(move || {
+        let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
+        let passes = |answers: &_| has_quorum_for(&new, &set, answers, false);
+        let answers = examiner.ask((&network, set.id.ledger), &cards, NEWCOMER_WAIT_MAX, passes)?;
+        if passes(&answers) {
+            return anyhow::Ok(Ok(()));
+        }
+        let flaw =
+            |card: &&Card| Some(format!("; {} {}", card.name, examiner.flaw(&network, answers.get(&card.identity))?));
+        let problem = format!(
+            "no quorum could run partitions with this partner{}",
+            String::from_iter(cards.iter().filter_map(flaw))
+        );
+        Ok(Err(match has_quorum_for(&new, &set, &answers, true) {
+            true => OpError::new(ErrorCode::PartitionUnavailable, problem),
+            false => OpError::invalid(CHARTER, format!("{problem}. Ask for a charter with another name and number")),
+        }))
+    });
+    verdict.await.map_err(anyhow::Error::from).flatten().map_err(cannot_call)?
+}
+
+fn cannot_call(error: anyhow::Error) -> OpError {
+    OpError::new(ErrorCode::Overloaded, format!("cannot call the validators: {error:#}"))
 }
 
 async fn attempt_consent(
@@ -135,10 +190,11 @@ fn shortfall_under(
 /// One roll call may miss members who are busy, so `able` keeps those that the earlier ones have found.
 async fn attempt(
     router: &Router,
-    ledger: LedgerId,
+    recalled: &Recalled,
     body: &Body,
     able: &mut BTreeSet<Identity>,
 ) -> Result<Epoch, OpError> {
+    let (ledger, examiner) = (recalled.set.id.ledger, examiner(router, recalled, &[]));
     let (mut status, network) = (gather(router).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
     if let Some(unseen) = status.unseen_partitions(&network, ledger).first() {
@@ -166,19 +222,25 @@ async fn attempt(
         // The ledger itself refuses a change that makes no valid set.
         let next = chimera_inventory::changed_set((*seen.set).clone(), &changes, None, None, known.scheme());
         let (Some(next), mut prospects) = (next, succession::of_members(&seen)) else { return Ok(None) };
-        succession::objection(&known, (&seen.set, &next), seen.rules, &mut prospects, NEWCOMER_WAIT_MAX)
+        succession::objection(
+            &known,
+            (&seen.set, &next),
+            (seen.rules, examiner.as_ref()),
+            &mut prospects,
+            NEWCOMER_WAIT_MAX,
+        )
     });
     match objection.await.map_err(anyhow::Error::from).flatten() {
         Ok(None) => Ok(epoch),
         Ok(Some(objection)) => Err(refusal(&objection)),
-        Err(error) => Err(OpError::new(ErrorCode::Overloaded, format!("cannot call the new validators: {error:#}"))),
+        Err(error) => Err(cannot_call(error)),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use chimera_node::particulars::Particulars;
-    use chimera_types::{Card, Secret, SetId, Validator};
+    use chimera_types::{Secret, SetId, Validator};
 
     use super::*;
 

@@ -8,7 +8,7 @@ use chimera_inventory::Counts;
 use chimera_node::particulars::Particulars;
 use chimera_ops::OpError;
 use chimera_ops::wire::Key;
-use chimera_types::{Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
+use chimera_types::{Charter, Identity, LedgerId, Network, PartitionId, Sets, ValidatorSet};
 use tokio::sync::oneshot;
 
 use crate::batcher::Write;
@@ -30,12 +30,21 @@ pub enum Job {
         sender: oneshot::Sender<Report>,
         roll_call: bool,
     },
-    /// Asks a base chain for its latest set, and whether its operator has used a key.
+    /// Asks a base chain where it stands.
     Recall {
         ledger: LedgerId,
         key: Key,
-        sender: oneshot::Sender<(Arc<ValidatorSet>, bool)>,
+        sender: oneshot::Sender<Recalled>,
     },
+}
+
+pub struct Recalled {
+    pub set: Arc<ValidatorSet>,
+    /// The operator has used the key.
+    pub is_repeat: bool,
+    /// Of all partners that the ledger has ever allowed, each with whether it still does or has a side with it.
+    pub charters: Vec<(Arc<Charter>, bool)>,
+    pub sides: Vec<PartitionId>,
 }
 
 /// Why each validator of each ledger can't vote, if it can't.

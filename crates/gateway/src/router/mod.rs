@@ -18,7 +18,7 @@ use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::Mutex;
 
-pub use self::job::{Job, Report, Roll, Statements};
+pub use self::job::{Job, Recalled, Report, Roll, Statements};
 use self::parked::Parked;
 pub use self::readiness::watch;
 pub use self::route::Route;

@@ -1,15 +1,14 @@
-//! Tells whoever vets a change of validators where the base chain stands, once a quorum has confirmed that.
+//! Tells whoever vets a change of validators or partners where the base chain stands, once a quorum has confirmed that.
 
-use std::sync::Arc;
-
+use chimera_ops::Author;
 use chimera_ops::wire::Key;
-use chimera_types::{LedgerId, ValidatorSet};
+use chimera_types::LedgerId;
 use tokio::sync::oneshot;
 
+use crate::router::Recalled;
 use crate::view::Context;
 
-/// Is told the latest set, and whether the key is used.
-type Asker = oneshot::Sender<(Arc<ValidatorSet>, bool)>;
+type Asker = oneshot::Sender<Recalled>;
 
 #[derive(Default)]
 pub(super) struct Recalls {
@@ -27,7 +26,13 @@ impl Recalls {
         self.waiting.retain(|(.., sender)| !sender.is_closed());
         let fresh = self.waiting.extract_if(.., |(barrier, ledger, ..)| replica.read_is_fresh(*barrier, *ledger));
         for (_, ledger, key, sender) in fresh {
-            let _ = sender.send((replica.sets().latest(ledger).clone(), replica.app().has_operator_key(ledger, key)));
+            let app = replica.app();
+            let _ = sender.send(Recalled {
+                set: replica.sets().latest(ledger).clone(),
+                is_repeat: app.has_operator_key(ledger, key),
+                charters: app.charters().map(|charter| (charter.clone(), app.deals_with(charter.number()))).collect(),
+                sides: app.known_in(&Author::Operator(ledger)),
+            });
         }
         if !self.waiting.is_empty() {
             replica.renew_reads();

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use chimera_types::{CLOCK_TOLERANCE_MS, LedgerId, PartitionId};
+use chimera_types::{CLOCK_TOLERANCE_MS, LedgerId, Members, PartitionId};
 use tokio::sync::oneshot;
 
 use super::roll::{Roster, is_unwatched};
@@ -79,7 +79,9 @@ impl Reporter {
         let replica = &*context.replica;
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
         let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
+        let is_lost = |&ledger: &LedgerId| !context.shared.authority.is_gateway() && replica.is_lost(ledger);
         let vitals = Vitals {
+            lost_for: Members::new(&Vec::from_iter(context.ledgers().iter().copied().filter(is_lost))),
             stuck_since,
             at,
             is_dormant: is_unwatched(context),

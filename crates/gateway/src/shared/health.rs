@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use chimera_consensus::Repairs;
 use chimera_node::roll::Attendance;
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, Members, PartitionId};
 use parking_lot::Mutex;
 
 /// An idle partition writes nothing, so the disk is tried with this file.
@@ -53,6 +53,8 @@ pub struct Vitals {
     pub account_is_refused: bool,
     pub repairs: Repairs,
     pub is_on_dropped_fork: bool,
+    /// The ledgers for which its log may lack votes.
+    pub lost_for: Option<Members>,
     /// Since when it has got no further, although it lacks decided blocks.
     pub stuck_since: Option<Instant>,
 }
@@ -70,6 +72,7 @@ impl Vitals {
             && self.unwritten_for.is_zero()
             && self.time_ahead_ms.is_none()
             && self.stuck_since.is_none()
+            && self.lost_for.is_none()
             && self.repairs == Repairs::default()
     }
 
@@ -84,6 +87,7 @@ impl Vitals {
             account_is_refused: false,
             repairs: Repairs::default(),
             is_on_dropped_fork: false,
+            lost_for: None,
             stuck_since: None,
         }
     }

@@ -166,7 +166,7 @@ fn objection_to_newcomer(cluster: &Cluster, rules: u32, wait_max: Duration) -> O
     let all = &*cluster.network.ledger(0).set;
     let (next, set) = all.validators.iter().cloned().partition(|validator| validator.card.name == "h");
     let [set, next] = [set, next].map(|validators| ValidatorSet { validators, ..all.clone() });
-    objection(&cluster.network, (&set, &next), rules, &mut Default::default(), wait_max).unwrap()
+    objection(&cluster.network, (&set, &next), (rules, None), &mut Default::default(), wait_max).unwrap()
 }
 
 #[test]

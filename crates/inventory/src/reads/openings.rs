@@ -73,6 +73,13 @@ impl Inventory {
         self.openings().charters.values()
     }
 
+    /// Whether this base chain allows a partner, or has a side with it.
+    pub fn deals_with(&self, partner: LedgerId) -> bool {
+        let has_it = |side: &PartitionId| side.members().is_some_and(|members| members.contains(&partner));
+        let Openings { partners, sides, .. } = self.openings();
+        partners.as_ref().is_some_and(|allowed| allowed.contains(&partner)) || sides.keys().any(has_it)
+    }
+
     /// Whether a side of this base chain is a partition of the ledgers that have its members' numbers in `network`.
     pub fn agrees_on(&self, side: PartitionId, network: &Network) -> bool {
         let own = &self.sides[0].state;

@@ -157,7 +157,7 @@ impl Draft {
         for step in steps(change.clone()) {
             let next = apply(&set, &step)?;
             if let Some(objection) =
-                succession::objection(network, (&set, &next), rules, &mut prospects, NEWCOMER_WAIT_MAX)?
+                succession::objection(network, (&set, &next), (rules, None), &mut prospects, NEWCOMER_WAIT_MAX)?
             {
                 return Ok(Some(self.refusal(&objection)));
             }

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use chimera_consensus::Standing;
+use chimera_node::hindrances::{Hindrances, HindrancesQuestion, warrant};
 use chimera_node::particulars::{Approved, LedgerTag, Particulars};
 use chimera_node::roll::{Attendance, Call, Presence, RollCall, Seat};
-use chimera_types::{Identity, LEDGERS_PER_PARTITION_MAX, LedgerId, ValidatorSet};
+use chimera_ops::Author;
+use chimera_ops::limits::SIDES_MAX;
+use chimera_types::{Identity, LEDGERS_MAX, LEDGERS_PER_PARTITION_MAX, LedgerId, ValidatorSet};
 
 use super::verdict::Answer;
 use crate::view::Context;
@@ -77,6 +80,30 @@ fn particulars(knows_caller: bool, context: &Context) -> Vec<Particulars> {
         side_count: if knows_caller { context.view().side_count() } else { 0 },
     };
     context.ledgers().iter().map(of).collect()
+}
+
+/// The answer shows whom the validator deals with. But one that has yet to join can't know the operator's present key.
+pub(super) fn tell_hindrances(caller: Identity, question: &HindrancesQuestion, context: &mut Context) {
+    let (HindrancesQuestion { demands, operator: (key, signature) }, shared) = (question, context.shared);
+    let (&[ledger], Some(node)) = (&*context.ledgers(), shared.node()) else { return };
+    let is_operator = context.replica.app().may_sign(&Author::Operator(ledger), key) || !node.runs(context.partition);
+    let is_bounded = demands.charters.len() <= LEDGERS_MAX && demands.sides.len() <= SIDES_MAX;
+    if !(is_operator && is_bounded && key.signed(&warrant(context.network, &caller), signature)) {
+        return;
+    }
+    // A log that has yet to be opened may lack votes.
+    if demands.sides.iter().any(|&side| node.runs(side) && node.handovers(side).is_none()) {
+        return;
+    }
+    let (consented, network, vitals) = (node.consented_charters(), node.network(), shared.health.vitals());
+    let clashes = demands.charters.iter().filter(|claim| claim.clashes(&network, &consented));
+    let is_lost = |side: &_| vitals.get(side).and_then(|one| one.lost_for).is_some_and(|all| all.contains(&ledger));
+    let hindrances = Hindrances {
+        clashes: clashes.map(|claim| claim.number).collect(),
+        omitted: demands.sides.iter().copied().find(|&side| node.omits_partition(side)),
+        lost: demands.sides.iter().copied().find(is_lost),
+    };
+    context.replica.send_roll_call([caller], RollCall::Hindrances(hindrances).encode());
 }
 
 impl Attendant {

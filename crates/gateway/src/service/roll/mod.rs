@@ -193,6 +193,7 @@ impl Roster {
                 }
             }
             Some(RollCall::WhichLedgers) => self.attendant.tell_ledgers(from, context),
+            Some(RollCall::WhatHinders(question)) => attendant::tell_hindrances(from, &question, context),
             Some(RollCall::Ending(set, header)) => {
                 let fit = context.replica.fit(set, &header);
                 context.replica.send_roll_call([from], RollCall::Fit(fit).encode());
