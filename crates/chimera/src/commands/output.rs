@@ -52,6 +52,10 @@ pub fn succeeded(outcome: Outcome) -> Result<Outcome> {
     }
 }
 
+pub fn is_other_body(outcome: &Outcome) -> bool {
+    outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::KeyReused)
+}
+
 /// For an outcome that is neither a commit nor an answered read.
 pub fn failure(outcome: &Outcome) -> Error {
     match outcome.status {

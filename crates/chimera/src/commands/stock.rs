@@ -22,7 +22,7 @@ use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
 use super::departures::Withdrawals;
 use super::ending::{Undone, is_pending};
-use super::output::{counted, failure, print_json, succeeded};
+use super::output::{counted, failure, is_other_body, print_json, succeeded};
 use super::target::{Connection, Target, random_key};
 use crate::progress::{self, Progress};
 use crate::tables::{Columns, StockRow, parse_inventory};
@@ -335,6 +335,10 @@ impl Import<'_> {
         let (operations, mut refused_before) = (chunks.iter().map(|chunk| operation(network, chunk, salt)), Vec::new());
         let sent = bulk::send(client, operations, |index, answer| {
             let chunk = &chunks[index];
+            // A gateway that lacked an addition has taken the same rows for another partition.
+            if salt.is_empty() && answer.as_ref().is_ok_and(is_other_body) {
+                return refused_before.push(chunk.clone());
+            }
             match bulk::written(answer) {
                 Ok(outcome) if outcome.status == Status::Committed && is_repeat(&outcome) => {
                     sorted.repeated.extend(chunk)

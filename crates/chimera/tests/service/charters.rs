@@ -136,6 +136,7 @@ fn processes_get_lost_charters_back_from_their_base_chains_and_pass_over_an_inst
     let mut site = site_with_a_ferry();
     allow_each_other(&site);
     cruise(&site, "first").ok();
+    site.await_log(GATEWAY, "the network has grown");
     let restart_after = |site: &mut Site, key: &str, mishap: &dyn Fn(&Site)| {
         ["a", GATEWAY].iter().for_each(|name| site.kill(name));
         mishap(site);
@@ -303,4 +304,20 @@ fn an_operators_gateway_serves_each_step_of_a_partners_base_chain() {
     site.write("../account.token", site.read("../ferry.token"));
     let path = "/v1/sets/step?partition=hotel&ledger=hotel&epoch=1";
     eventually("the step", || site.get(FERRYS, path).filter(|answer| answer.0 == 200));
+}
+
+#[test]
+fn a_move_between_siblings_is_refused_unless_the_ledger_allows_the_destinations_partners() {
+    let site = site_with_a_ferry();
+    site.install_at(".", "ferry.json").ok();
+    site.await_log(GATEWAY, "the network has grown");
+    let move_rooms = |key: &str| {
+        site.run("hotel", &format!("move --ledger hotel --from hotel+rail --to ferry+hotel --count 2 room --key {key}"))
+    };
+    move_rooms("early").fails_with("hotel doesn't allow ferry");
+    allow_each_other(&site);
+    move_rooms("early").ok();
+    site.run("hotel", "partners leave ferry --ledger hotel").ok();
+    move_rooms("late").fails_with("hotel doesn't allow ferry");
+    move_rooms("early").ok();
 }

@@ -37,7 +37,8 @@ fn a_quorum_must_be_able_to_take_each_charter_of_the_ledger() {
 
 /// Of four ledgers, the genesis lists only the base chains.
 fn site_with_a_side(of: &[&str]) -> Site {
-    let rows = [("h", "3,0,0,0"), ("g", "1,0,0,0"), ("r", "0,1,1,1")].map(|(name, weights)| (name, weights.into()));
+    let rows = [("h", "5,0,0,0"), ("g", "1,0,0,0"), ("k", "1,0,0,0"), ("r", "0,1,1,1")];
+    let rows = rows.map(|(name, weights)| (name, weights.into()));
     let mut site = Site::generate_for("hotel,rail,air,bus", &rows);
     site.start_all();
     for ledger in of {
@@ -66,14 +67,25 @@ fn a_newcomer_that_has_repaired_a_partition_without_joint_blocks_does_not_count(
         let files = std::fs::read_dir(site.path("data/g/air+hotel+rail.store")).into_iter().flatten();
         Vec::from_iter(files.map(|file| file.unwrap().path()).filter(|path| path.extension() == Some("log".as_ref())))
     };
-    site.await_command("status --stop g --ledger hotel", 0, "hotel");
-    site.stop("g");
-    std::fs::remove_file(logs(&site).into_iter().max().unwrap()).unwrap();
-    let config = site.read("g.validator.toml");
-    site.write("g.validator.toml", config.replace("[node]", "[node]\nledgers = [\"hotel\", \"rail\"]"));
-    site.start("g");
     let has_side = |status: &Value| status["partitions"].to_string().contains("air+hotel+rail");
-    let status = || serde_json::from_str(&site.get("g", "/v1/status")?.1).ok();
-    eventually("the side", || status().filter(has_side));
-    assert_says(site.run("rail", "validators set --ledger rail g=1 --card ../keys/g.card.json"), "g has lost records");
+    let await_side = |site: &Site, name| {
+        let status = || serde_json::from_str(&site.get(name, "/v1/status")?.1).ok();
+        eventually("the side", || status().filter(has_side));
+    };
+    eventually("a vote", || site.path("data/g.votes/air+hotel+rail").metadata().ok().filter(|file| file.len() > 0));
+    for name in ["g", "k"] {
+        await_side(&site, name);
+        site.stop(name);
+        if name == "g" {
+            std::fs::remove_file(logs(&site).into_iter().max().unwrap()).unwrap();
+        }
+        let config = format!("{name}.validator.toml");
+        site.write(&config, site.read(&config).replace("[node]", "[node]\nledgers = [\"hotel\", \"rail\"]"));
+        site.start(name);
+        await_side(&site, name);
+    }
+    let add =
+        |name| site.run("rail", &format!("validators set --ledger rail {name}=1 --card ../keys/{name}.card.json"));
+    assert_says(add("g"), "g has lost records");
+    add("k").ok();
 }

@@ -48,6 +48,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         salvage::may_lack_votes(facts!(self), ledger) || self.has_lost_locked_block(ledger)
     }
 
+    /// Whether it would be lost on joining the ledger. A side that this validator hasn't begun only passes for lost.
+    pub fn would_be_lost(&self, ledger: LedgerId) -> bool {
+        self.rejoin.standings.lost_ledgers().contains(&ledger)
+    }
+
     fn has_lost_locked_block(&self, ledger: LedgerId) -> bool {
         self.storage.last_gap().is_some() && salvage::lacks_locked_block(facts!(self), ledger)
     }

@@ -10,6 +10,7 @@ use chimera_ops::{ErrorCode, OpError, Operation, PoolNames, Request, Role, ledge
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
+use super::detour;
 use super::tokens::Roles;
 use super::vetting::{Checks, names_a_charter, vet};
 use crate::batcher::Write;
@@ -208,6 +209,9 @@ impl<'a> Intake<'a> {
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
         permit.seat = seat;
+        let is_under_way = || op.key().is_some_and(|key| self.api.pending_keys.contains(operator, key));
+        let sibling = operator.and_then(|ledger| detour::sibling(network, ledger, partition, &command.body));
+        let sibling = sibling.filter(|_| !is_under_way());
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let (position, put_off, pulling, vetted) = Default::default();
@@ -240,6 +244,9 @@ impl<'a> Intake<'a> {
             (Operation::AllowPartners(_), Some(ledger)) if names_a_charter(&write.command.body) => {
                 let checks = Checks { quorum: true, same_weights: false };
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
+            }
+            (_, Some(ledger)) if let Some(to) = sibling => {
+                tokio::spawn(detour::vet(self.router.clone(), ledger, (partition, to), Box::new(write)));
             }
             _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
         }

@@ -4,6 +4,7 @@ pub mod api;
 mod caller;
 pub mod coalesced;
 mod console;
+mod detour;
 mod ending;
 mod intake;
 pub mod limited;

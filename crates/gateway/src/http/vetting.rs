@@ -58,6 +58,19 @@ pub async fn vet(router: Arc<Router>, ledger: LedgerId, checks: Checks, mut writ
     outbox.flush();
 }
 
+/// Has a partition's service answer a job. That is given some time, however soon the client stops waiting.
+pub async fn ask<T>(
+    router: &Router,
+    partition: PartitionId,
+    deadline: Instant,
+    job: impl FnOnce(oneshot::Sender<T>) -> Job,
+) -> Result<T, OpError> {
+    let (sender, answer) = oneshot::channel();
+    router.send(partition, &mut vec![job(sender)], &mut Outbox::default());
+    let answer = timeout_at(deadline.max(Instant::now() + ATTEMPT_TIME_MAX), answer).await;
+    answer.ok().and_then(Result::ok).ok_or_else(errors::unconfirmed)
+}
+
 /// Returns the epoch of the set in which the change is safe.
 async fn check(
     router: &Router,
@@ -65,12 +78,8 @@ async fn check(
     (write, checks): (&Write, Checks),
     deadline: Instant,
 ) -> Result<Epoch, OpError> {
-    let (start, (sender, recalled)) = (Instant::now(), oneshot::channel());
-    let key = write.command.key.clone();
-    router.send(base, &mut vec![Job::Recall { ledger, key, sender }], &mut Outbox::default());
-    let Ok(Ok(recalled)) = timeout_at(deadline.max(start + ATTEMPT_TIME_MAX), recalled).await else {
-        return Err(errors::unconfirmed());
-    };
+    let (start, key) = (Instant::now(), write.command.key.clone());
+    let recalled = ask(router, base, deadline, |sender| Job::Recall { ledger, key, sender }).await?;
     let (set, epoch) = (&recalled.set, recalled.set.id.epoch);
     if recalled.is_repeat {
         return Ok(epoch);

@@ -30,11 +30,17 @@ pub enum Job {
         sender: oneshot::Sender<Report>,
         roll_call: bool,
     },
-    /// Asks a base chain where it stands.
+    /// Asks a chain where it stands.
     Recall {
         ledger: LedgerId,
         key: Key,
         sender: oneshot::Sender<Recalled>,
+    },
+    /// Asks a base chain for a member of a partition that it doesn't allow.
+    Consent {
+        ledger: LedgerId,
+        to: PartitionId,
+        sender: oneshot::Sender<Option<LedgerId>>,
     },
 }
 
@@ -99,7 +105,7 @@ impl Job {
             Job::Write(write) => write.fail(error),
             Job::PullTask(task) => task.write.fail(error),
             Job::Query(query) => Some((query.reply, query.task.give_up(network, error))),
-            Job::Hangup | Job::Report { .. } | Job::Recall { .. } => None,
+            Job::Hangup | Job::Report { .. } | Job::Recall { .. } | Job::Consent { .. } => None,
         }
     }
 }

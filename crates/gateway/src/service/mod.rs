@@ -137,6 +137,7 @@ impl Turn<'_> {
                 Job::Hangup => queries.note_hangup(context),
                 Job::Report { sender, roll_call } => reporter.enqueue(sender, roll_call),
                 Job::Recall { ledger, key, sender } => recalls.enqueue(ledger, key, sender, context),
+                Job::Consent { ledger, to, sender } => recalls.ask_consent(ledger, to, sender, context),
             }
         }
         jobs.shrink_to(JOBS_ROOM_KEPT_MAX);

@@ -79,7 +79,7 @@ impl Reporter {
         let replica = &*context.replica;
         let tips = context.ledgers().iter().filter_map(|&ledger| replica.block(&replica.decided(ledger).1));
         let ahead_ms = tips.map(|block| block.header.draft.time_ms.saturating_sub(context.wall_ms)).max();
-        let is_lost = |&ledger: &LedgerId| !context.shared.authority.is_gateway() && replica.is_lost(ledger);
+        let is_lost = |&ledger: &LedgerId| !context.shared.authority.is_gateway() && replica.would_be_lost(ledger);
         let vitals = Vitals {
             lost_for: Members::new(&Vec::from_iter(context.ledgers().iter().copied().filter(is_lost))),
             stuck_since,

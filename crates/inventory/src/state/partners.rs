@@ -99,6 +99,17 @@ impl Side {
                 || installed.any(|(_, ledgers)| ledgers.contains(&other)))
     }
 
+    /// Whether this base chain has ever allowed each member of a partition, so that its validators know them all.
+    pub fn knows_members_of(&self, partition: PartitionId) -> bool {
+        let is_known = |member: LedgerId| {
+            member == self.ledger
+                || self.summary.openings.charters.contains_key(&member)
+                || self.partners().contains(&member)
+                || self.has_decided_on(member, partition)
+        };
+        partition.members().into_iter().flatten().all(|&member| is_known(member))
+    }
+
     /// For each side with such a partner, the item that says whether it has left.
     pub fn consents_for(&self, is_named: impl Fn(LedgerId) -> bool) -> Vec<(PartitionId, Item)> {
         let has_one = |members: Members| members.iter().any(|&member| member != self.ledger && is_named(member));

@@ -57,7 +57,7 @@ impl Side {
 
     /// On the base chain. Units that can't go on stay here, like any that have come home.
     pub fn pass_on(&mut self, to: PartitionId, mut lot: Lot, claims: Vec<Claim>) {
-        if claims.is_empty() {
+        if claims.is_empty() && (self.knows_members_of(to) || !self.summary.rules.opens_only_with_known_partners()) {
             self.open_side(to);
         }
         let sent = lot.units.clone();

@@ -371,3 +371,14 @@ fn a_leaving_turns_nobody_away_until_it_is_decided() {
     base.decide(&[AIR], block);
     assert_eq!(base.app.disallowed(pair()), Some(RAIL));
 }
+
+#[test]
+fn a_move_from_a_sibling_opens_no_side_with_a_ledger_that_the_base_chain_has_never_allowed() {
+    let mut market = Market::new();
+    market.world.stock("air", "seat", "10-19", "air+hotel");
+    let to = PartitionId::opened(&[AIR, 77], 0).unwrap();
+    let body = MoveBody { pools: vec![PoolDigest::of("seat")], amount: Amount::UpTo(2), to };
+    assert_eq!(market.send(NETWORK.partition_named("air+hotel").unwrap(), operator(AIR), Body::Move(body)), None);
+    assert_eq!(market.sides(AIR), []);
+    assert_eq!(market.base(AIR).app.read_pool(View::Decided, AIR, "seat").free.len(), 12);
+}

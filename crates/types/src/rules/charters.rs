@@ -13,6 +13,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// Whether a move from a sibling opens no side with a ledger that the base chain has never allowed. No validator would begin it.
+    pub fn opens_only_with_known_partners(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// Whether evidence of double signing can name the charters under which it was signed. Before, each replica checked it with
     /// those of its process, so replicas could differ.
     pub fn evidence_names_charters(self) -> bool {

@@ -14,7 +14,7 @@ use chimera_types::{Validator, ValidatorSet};
 use serde_json::{Value, json};
 
 use super::{How, repeats};
-use crate::commands::output::{EXIT_REFUSED, print_json, printable, show};
+use crate::commands::output::{EXIT_REFUSED, is_other_body, print_json, printable, show};
 use crate::commands::target::{Connection, Operator, Target, part_key};
 use crate::margins::{self, Pair};
 
@@ -194,10 +194,10 @@ impl Draft {
         report["dry_run"] = (*dry_run).into();
         if !dry_run {
             let (mut epoch, mut outcome) = self.send(change.clone()).await?;
-            if self.may_repeat && repeats::is_other_body(&outcome) {
+            if self.may_repeat && is_other_body(&outcome) {
                 for earlier in repeats::earlier_forms(&self.connection, self.set().id.ledger, &change).await? {
                     (epoch, outcome) = self.send(earlier).await?;
-                    if !repeats::is_other_body(&outcome) {
+                    if !is_other_body(&outcome) {
                         break;
                     }
                 }

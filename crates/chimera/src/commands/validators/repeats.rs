@@ -1,14 +1,10 @@
 //! Finds the operation that an earlier run of a command sent. It had the card of each validator that wasn't a member then.
 
 use anyhow::Result;
-use chimera_ops::{ErrorCode, Outcome, SetValidators};
+use chimera_ops::SetValidators;
 use chimera_types::{Card, LedgerId, ValidatorSet};
 
 use crate::commands::target::Connection;
-
-pub fn is_other_body(outcome: &Outcome) -> bool {
-    outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::KeyReused)
-}
 
 /// The cards that these names had in the ledger, from its first set on, each time that any of them changed.
 pub async fn cards_through_time(

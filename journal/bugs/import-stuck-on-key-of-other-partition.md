@@ -1,0 +1,11 @@
+# An import could never load a row that it had first sent just after an addition was installed
+
+**Found** by a model, since a test failed in 7 of 18 runs on a loaded machine.
+
+**How it showed.** `stock import` failed with `key_reused`, however often it was repeated.
+
+**Cause.** The gateway had yet to read the addition, and took the partition's name for one that opens by itself. The ledger refused that, under the key that the import derives from the row. Later gateways compiled the same row to another operation.
+
+**Fix.** The import treats that like any earlier refusal, and sends the row under a new key. The ledger refuses units that it has already.
+
+**Test.** `a_ledger_can_return_to_an_addition_that_was_installed_after_it_had_given_it_up` meets the race in many runs.
