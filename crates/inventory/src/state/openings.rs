@@ -52,6 +52,7 @@ impl Side {
     pub fn check_opening(&self, partition: PartitionId, account: Option<&str>) -> Result<(), Reason> {
         let standing = account.and_then(|name| self.summary.authority.accounts.get(name));
         let refusals = [
+            (self.summary.rules.awaits_additions_first() && !self.is_next(partition), Reason::Busy),
             (self.disallowed(partition).is_some(), Reason::NotAllowed),
             (standing.is_some_and(|account| account.suspended), Reason::AccountSuspended),
             // The gateway has yet to learn of an addition.

@@ -382,3 +382,12 @@ fn a_move_from_a_sibling_opens_no_side_with_a_ledger_that_the_base_chain_has_nev
     assert_eq!(market.sides(AIR), []);
     assert_eq!(market.base(AIR).app.read_pool(View::Decided, AIR, "seat").free.len(), 12);
 }
+
+#[test]
+fn a_gateway_that_has_yet_to_learn_of_an_addition_uses_up_no_key() {
+    let mut market = Market::new();
+    market.by("air", json!({"op": "leave_partner", "partner": "rail"}));
+    let addition = proposal(&market.world, &[AIR, RAIL]);
+    assert_eq!(approve(&mut market.world, &addition, "a", false), None);
+    assert_eq!(market.move_seats("air"), Some(Reason::Busy));
+}

@@ -18,6 +18,12 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// Whether a write that takes an approved addition for an opened partition is put off, also while a partner isn't allowed.
+    /// A refusal would use up its key for an operation that no gateway with the addition can repeat.
+    pub fn awaits_additions_first(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// Whether evidence of double signing can name the charters under which it was signed. Before, each replica checked it with
     /// those of its process, so replicas could differ.
     pub fn evidence_names_charters(self) -> bool {
