@@ -184,8 +184,14 @@ fn a_pools_rows_give_its_rules_together() {
         ("hotel;a;0-4;hotel;;;1,815E+12", "row 2: sell_until_ms is \"1,815E+12\""),
         ("hotel;a;0-4;hotel;;;2027-07-14 08:00", "a time with its offset"),
         ("hotel;a;0-4;hotel;;;2027-07-14 14:00-18:00", "a time with its offset"),
+        ("hotel;a;0-4;hotel;;;2027-07-14 09:00-11:00", "a time with its offset"),
+        ("hotel;a;0-4;hotel;;;2027-07-14 22:00-06:00", "a time with its offset"),
+        ("hotel;a;0-4;hotel;;;2027-07-14 09-11", "a time with its offset"),
     ] {
         assert!(rules(rows).unwrap_err().contains(problem), "{rows}");
+    }
+    for time in ["2027-07-14T00:00-05:00", "2027-07-14 00:00:00-05:00", "2027-07-14 09:00+11:00"] {
+        assert!(rules(&format!("hotel;a;0-4;hotel;;;{time}")).is_ok(), "{time}");
     }
 }
 

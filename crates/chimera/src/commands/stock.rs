@@ -14,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
+use chimera_ops::limits::SIDES_MAX;
 use chimera_ops::{Operation, Outcome, Reason, SetRules, Status, Stock, Units};
-use chimera_types::{Hash, LedgerId, Network, encode};
+use chimera_types::{Hash, LedgerId, Network, PartitionId, encode};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
@@ -172,7 +173,7 @@ impl Import<'_> {
         let was_withdrawn = |row: &StockRow| past.among(&row.pool, &row.units).is_some();
         let mut lacking = self.find_absent(ledger, early.iter().copied().map(whole).collect()).await;
         if !lacking.is_empty() {
-            self.fail_disallowed(name, &mut lacking).await?;
+            self.fail_unreachable(name, &mut lacking).await?;
         }
         let new = lacking.extract_if(.., |(row, missing)| *missing == row.units && !was_withdrawn(row));
         others.extend(new.map(|(row, _)| row));
@@ -203,15 +204,16 @@ impl Import<'_> {
         Ok(())
     }
 
-    /// Fails the rows that the ledger would refuse since it doesn't allow a member of their partition.
-    async fn fail_disallowed(&mut self, ledger: &str, rows: &mut Lacking<'_>) -> Result<()> {
+    /// Fails the rows that the ledger would refuse for their partition.
+    async fn fail_unreachable(&mut self, ledger: &str, rows: &mut Lacking<'_>) -> Result<()> {
         let (connection, network) = (self.connection, &self.connection.network);
         let status = connection.status_at(connection.operator(ledger), |partition| partition == ledger).await?;
-        for partner in status.ledgers.into_iter().filter(|one| one.name == ledger).flat_map(|own| own.disallowed) {
-            let Some(id) = network.ledger_named(&partner) else { continue };
-            for (row, _) in rows.extract_if(.., |(row, _)| network.ledgers_of(row.partition).contains(&id)) {
-                self.fail(&[row], &anyhow!("{ledger} doesn't allow {partner} as a partner"));
-            }
+        let Some(own) = status.ledgers.into_iter().find(|one| one.name == ledger) else { return Ok(()) };
+        let partitions = BTreeSet::from_iter(rows.iter().map(|(row, _)| row.partition));
+        for partition in partitions {
+            let Some(why) = bar_to(partition, network, (&own.disallowed, &own.opened)) else { continue };
+            let barred = Vec::from_iter(rows.extract_if(.., |(row, _)| row.partition == partition).map(|(row, _)| row));
+            self.fail(&barred, &anyhow!("{ledger} {why}"));
         }
         Ok(())
     }
@@ -377,6 +379,18 @@ impl Import<'_> {
     }
 }
 
+/// Why a ledger takes no stock for a partition, given the partners that it doesn't allow and the partitions that it has opened.
+fn bar_to(partition: PartitionId, network: &Network, (disallowed, opened): (&[String], &[String])) -> Option<String> {
+    let is_member =
+        |name: &&String| network.ledger_named(name).is_some_and(|id| network.ledgers_of(partition).contains(&id));
+    let is_new = partition.is_opened() && !opened.contains(&network.partition_name(partition).into());
+    match disallowed.iter().find(is_member) {
+        Some(partner) => Some(format!("doesn't allow {partner} as a partner")),
+        None => (is_new && opened.len() >= SIDES_MAX)
+            .then(|| format!("has opened {SIDES_MAX} partitions, which is the most")),
+    }
+}
+
 /// Makes a chunk's key one that was never used.
 fn new_salt() -> String {
     jiff::Timestamp::now().as_nanosecond().to_string()
@@ -416,4 +430,32 @@ fn operation(network: &Network, chunk: &[&StockRow], salt: &str) -> Operation {
 fn is_repeat(outcome: &Outcome) -> bool {
     let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
     proof.is_some_and(|proof| outcome.height < Some(proof.header.draft.height))
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Card, Genesis, Ledger, Secret, SetId, Validator, ValidatorSet};
+
+    use super::*;
+
+    #[test]
+    fn a_ledger_with_no_room_for_a_partition_takes_stock_only_for_those_that_it_has() {
+        let secret = Secret::from_seed([1; 32]);
+        let card = Card::new("v".into(), "here".into(), "localhost:1".into(), &secret);
+        let ledger = |(name, ledger): (&str, u8)| {
+            let (id, validators) = (SetId { ledger, epoch: 0 }, vec![Validator { card: card.clone(), weight: 1 }]);
+            let set = ValidatorSet { id, validators, min_margin: 1, require_overlap: false }.into();
+            Ledger { name: name.into(), operator: secret.identity(), accounts: [].into(), set }
+        };
+        let (ledgers, partitions) =
+            ([("air", 0), ("hotel", 1), ("rail", 2)].map(ledger).into(), vec![vec![0], vec![1], vec![2]]);
+        let genesis = Genesis { format: 1, name: "test".into(), ledgers, partitions, round_trips_ms: [].into() };
+        let network = Network::new(genesis).unwrap();
+        let barred = |sides: usize| {
+            let opened = vec!["air+hotel".to_string(); sides];
+            let partitions = ["hotel", "air+hotel", "hotel+rail"].map(|name| network.combination_named(name).unwrap());
+            partitions.map(|partition| bar_to(partition, &network, (&[], &opened)).is_some())
+        };
+        assert_eq!([SIDES_MAX - 1, SIDES_MAX].map(barred), [[false; 3], [false, false, true]]);
+    }
 }

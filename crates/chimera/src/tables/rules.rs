@@ -133,9 +133,14 @@ fn time_ms(cell: &str, name: &str) -> Result<u64> {
     }
 }
 
-/// A time with its offset. A span of local hours, such as `14:00-18:00`, looks like one.
+/// A time with its offset. A span of local hours, such as `2027-07-14 09:00-11:00`, would pass for one in the west.
 pub fn parse_time_ms(text: &str) -> Result<u64> {
     let offset = jiff::fmt::temporal::Pieces::parse(text)?.to_numeric_offset();
+    let ends = text.split_once(' ').and_then(|(_, hours)| hours.split_once('-'));
+    ensure!(
+        ends.is_none_or(|(from, to)| from.len() != to.len()),
+        "that could be a span of hours; for a time with its offset, put a T between the date and the time"
+    );
     let is_on_earth = offset.is_none_or(|offset| (-12 * 3_600..=14 * 3_600).contains(&offset.seconds()));
     ensure!(is_on_earth, "no time zone has that offset");
     text.parse::<jiff::Timestamp>()?.as_millisecond().try_into().context("the time is before 1970")
