@@ -1,4 +1,7 @@
-//! The units that the account books in one partition while its units are being counted in all of them.
+//! The units that an account gets in one partition while its units are being counted in all of them.
+//!
+//! They are taken from the records, since its bookings and the operator's amendments have different authors, and a gateway
+//! has only its own party's outcomes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,18 +9,19 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_consensus::Output;
-use chimera_inventory::Receipts;
-use chimera_ops::OpKind;
+use chimera_inventory::Inventory;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Height, LedgerId};
-
-use crate::view::Context;
+use chimera_types::LedgerId;
 
 type Pool = (LedgerId, PoolDigest);
 
-/// A running total for each pool that some booking watches. It is too high if a block is dropped.
 #[derive(Default)]
-pub struct Gains(BTreeMap<Pool, Arc<AtomicU64>>);
+pub struct Gains {
+    /// A running total for each pool and account that some write watches.
+    totals: BTreeMap<Pool, BTreeMap<String, Arc<AtomicU64>>>,
+    /// The first record that is not in them.
+    next: u64,
+}
 
 pub struct Watch {
     total: Arc<AtomicU64>,
@@ -32,43 +36,49 @@ impl Watch {
 }
 
 impl Gains {
-    pub fn watch(&mut self, pool: Pool) -> Watch {
-        let total = self.0.entry(pool).or_default().clone();
+    pub fn watch(&mut self, account: &str, pool: Pool, app: &Inventory) -> Watch {
+        self.catch_up(app);
+        let total = self.totals.entry(pool).or_default().entry(account.into()).or_default().clone();
         Watch { start: total.load(Relaxed), total }
     }
 
-    pub fn observe(&mut self, output: &Output, context: &Context) {
+    pub fn observe(&mut self, output: &Output, app: &Inventory) {
         match output {
-            _ if self.0.is_empty() => {}
-            Output::Executed { hash, block } => {
-                self.add(context.replica.app().receipts(hash).as_deref(), block.header.draft.height)
-            }
-            Output::Restored => self.add(None, 0),
-            _ => {}
+            Output::Restored => self.lose_track(app),
+            _ => self.catch_up(app),
         }
     }
 
-    fn add(&mut self, receipts: Option<&Receipts>, height: Height) {
-        self.0.retain(|_, total| Arc::strong_count(total) > 1);
-        if let Some(leaves) = receipts.and_then(Receipts::leaves) {
-            let bookings = leaves.filter(|leaf| leaf.notes.is_some_and(|notes| notes.op == OpKind::Book));
-            for leaf in bookings.filter(|leaf| leaf.height.0 == height) {
-                for held in leaf.holds.iter() {
-                    if let Some(total) = self.0.get(&(held.ledger, held.pool)) {
-                        total.fetch_add(held.units.len() as u64, Relaxed);
-                    }
-                }
-            }
-        } else {
-            // Anything may have been booked unseen.
-            self.0.values().for_each(|total| _ = total.fetch_add(u32::MAX.into(), Relaxed));
+    /// Adds what was committed since the last call.
+    pub fn catch_up(&mut self, app: &Inventory) {
+        let end = app.committed_records();
+        if end < self.next {
+            return self.lose_track(app);
+        } else if end > self.next {
+            self.totals.retain(|_, totals| {
+                totals.retain(|_, total| Arc::strong_count(total) > 1);
+                !totals.is_empty()
+            });
         }
+        let start = std::mem::replace(&mut self.next, end);
+        if !self.totals.is_empty() {
+            app.visit_gains(start..end, |pool, units, is_for| {
+                let own = self.totals.get(&pool).into_iter().flatten().filter(|(account, _)| is_for(account));
+                own.for_each(|(_, total)| _ = total.fetch_add(units as u64, Relaxed));
+            });
+        }
+    }
+
+    /// Anything may have been booked unseen.
+    fn lose_track(&mut self, app: &Inventory) {
+        self.next = app.committed_records();
+        self.totals.values().flat_map(BTreeMap::values).for_each(|total| _ = total.fetch_add(u32::MAX.into(), Relaxed));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chimera_inventory::{Config, Inventory, SIDE_BYTES_DEFAULT};
+    use chimera_inventory::{Config, SIDE_BYTES_DEFAULT};
     use chimera_ops::{Author, BatchSigner, Request};
     use chimera_types::*;
     use serde_json::{Value, json};
@@ -88,7 +98,7 @@ mod tests {
     }
 
     #[test]
-    fn a_count_leaves_out_what_was_booked_after_the_watch_began_or_may_have_been() {
+    fn a_count_leaves_out_what_was_booked_or_amended_after_the_watch_began_or_may_have_been() {
         let secret = Secret::from_seed([1; 32]);
         let (network, side_bytes_max, quota_bytes) = (network(&secret), SIDE_BYTES_DEFAULT, QUOTA_BYTES);
         let config = Config {
@@ -104,7 +114,7 @@ mod tests {
             network.origin(PartitionId::listed(0)),
             0,
         );
-        let mut run = |gains: &mut Gains, op: Value| {
+        let mut run = |app: &mut Inventory, op: Value| {
             let op = Request::from_value(op).unwrap().op;
             let author = op.operator().map_or(Author::Account("market".into()), |_| Author::Operator(0));
             let mut signer = BatchSigner::new(network.clone(), PartitionId::listed(0), author, secret.clone());
@@ -116,23 +126,29 @@ mod tests {
                 Draft { partition: PartitionId::listed(0), height, links, time_ms: height, settled: height - 1, body };
             let results = app.execute(&draft, &[entry]).unwrap().results;
             parent = Header { draft, results }.hash();
-            gains.add(app.receipts(&parent).as_deref(), height);
+            app.decide(0, &parent);
+            app.prune(&parent);
         };
         let book = |key, pool, count| json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": [pool], "count": count}]});
         let (mut gains, rooms) = (Gains::default(), (0, PoolDigest::of("room")));
         run(
-            &mut gains,
+            &mut app,
             json!({"op": "stock", "key": "s", "ledger": "hotel", "pools": ["room", "suite"], "units": "0-9", "partition": "hotel"}),
         );
-        run(&mut gains, book("before", "room", 3));
-        let early = gains.watch(rooms);
+        run(&mut app, book("before", "room", 3));
+        let [early, strange] = ["market", "rival"].map(|account| gains.watch(account, rooms, &app));
         let refused = book("refused", "room", 9);
         for op in [book("before", "room", 3), book("other", "suite", 1), refused, book("after", "room", 2)] {
-            run(&mut gains, op);
+            run(&mut app, op);
         }
-        let late = gains.watch(rooms);
-        assert_eq!([&early, &late].map(|watch| watch.held_throughout(5)), [3, 5]);
-        gains.add(None, 0);
+        let late = gains.watch("market", rooms, &app);
+        assert_eq!([&early, &late, &strange].map(|watch| watch.held_throughout(5)), [3, 5, 5]);
+        let amend = json!({"op": "amend", "key": "m", "ledger": "hotel", "partition": "hotel", "account": "market",
+            "booking": "other", "leg": 0, "to": {"pools": ["room"], "count": 1}, "reason": "leak"});
+        run(&mut app, amend);
+        gains.catch_up(&app);
+        assert_eq!([&early, &late].map(|watch| watch.held_throughout(6)), [3, 5]);
+        gains.observe(&Output::Restored, &app);
         assert_eq!(late.held_throughout(5), 0);
     }
 }

@@ -205,7 +205,7 @@ impl Pulls {
 
     pub fn observe(&mut self, output: &Output, context: &Context) {
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.observe(output, context));
-        self.gains.observe(output, context);
+        self.gains.observe(output, context.replica.app());
         self.has_news |=
             matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored);
     }

@@ -308,7 +308,10 @@ impl PullTask {
                 Step::Watch(ledger) => {
                     self.note_if_solo(ledger, can_pull(senders, ledger, context), context);
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger);
-                    self.round.watches.extend(pools.map(|&pool| ((context.partition, pool), gains.watch(pool))))
+                    let (account, app) = (self.write.account(context), context.replica.app());
+                    self.round
+                        .watches
+                        .extend(pools.map(|&pool| ((context.partition, pool), gains.watch(&account, pool, app))))
                 }
                 Step::Decide => self.decide(promises, peers, context),
                 Step::Forecast => self.note_forecast(),
@@ -322,7 +325,10 @@ impl PullTask {
                     .filter(|own| own.result.is_err())
                     .into_iter()
                     .for_each(|own| self.hear(ledger, own, context)),
-                Step::Count(ledger, pools, ticket) => self.count(ledger, &pools, ticket.get(), context),
+                Step::Count(ledger, pools, ticket) => {
+                    gains.catch_up(context.replica.app());
+                    self.count(ledger, &pools, ticket.get(), context)
+                }
                 Step::DateCounts(ledger) => self.date_counts(ledger, context),
                 Step::HearTally(ledger, ticket) => {
                     ticket.get().into_iter().for_each(|own| self.hear_tally(ledger, own))

@@ -8,6 +8,7 @@ pub mod bookings;
 pub mod census;
 mod counted;
 pub mod feed;
+mod gains;
 mod losses;
 pub mod openings;
 pub mod plan;
