@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chimera_consensus::Message;
-use chimera_inventory::{Audience, View};
+use chimera_inventory::{Audience, FeedPage, View};
 use chimera_node::Replica;
 use chimera_ops::{Author, FeedCursor};
 use chimera_store::MemoryDirectory;
@@ -111,17 +111,15 @@ impl World {
                 && let Some(validator) = validator
             {
                 let right = validator.app().feed(audience, FeedCursor::default(), 1_000);
-                // An operator's keys are pruned apart from the bookings, and that too shows before it is decided.
-                let may_differ = match (page.is_cursor_pruned, right.is_cursor_pruned) {
+                // An operator's keys are pruned apart from the bookings, so one replica may have decided more of that.
+                let lacks = |page: &FeedPage| page.is_cursor_pruned || page.awaits_pruning;
+                let may_differ = match (lacks(&page), lacks(&right)) {
                     (true, false) => self.has_undecided_block(own, seat.partition),
                     (false, true) => self.has_undecided_block(validator, seat.partition),
-                    _ => false,
+                    _ => true,
                 };
-                let is_pruned = page.is_cursor_pruned || right.is_cursor_pruned;
-                ensure!(
-                    may_differ || page.is_cursor_pruned == right.is_cursor_pruned,
-                    "{seat:?} shows {author:?} {page:?} for {right:?}"
-                );
+                let is_pruned = lacks(&page) || lacks(&right);
+                ensure!(may_differ, "{seat:?} shows {author:?} {page:?} for {right:?}");
                 let [page, right] = [(own, page), (validator, right)].map(|(replica, mut page)| {
                     if is_pruned {
                         page = replica.app().feed(audience, FeedCursor::START, 1_000);

@@ -10,7 +10,7 @@ use chimera_types::{Hash, LedgerId};
 use crate::inventory::Inventory;
 use crate::reads::{Moment, View};
 use crate::records::by_pool::{Search, read_holds};
-use crate::records::format::{Answer, Head, Name, Ordinal, head_of};
+use crate::records::format::{Answer, Head, Name, Ordinal, Role, head_of};
 use crate::records::live::Live;
 use crate::state::mirrored::AccountState;
 
@@ -51,7 +51,7 @@ impl Inventory {
         let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
         let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
         let name = committed.summary.accounts.get(account).map(|&number| Name { account: Var(number.into()), key });
-        let found = name.map(|name| records.find(&name, committed.records.end)).unwrap_or_default();
+        let found = name.as_ref().map(|name| records.find(name, committed.records.end)).unwrap_or_default();
         let (booking, mut expires_ms) = (found.booking(records), None);
         if let Some((hold, .., BookingState::Held)) = booking
             && let Some(hold) = Live::at(records, hold, committed.records.end)
@@ -66,6 +66,9 @@ impl Inventory {
             }
             expires_ms = hold.expires_ms(original.as_ref());
         }
+        let is_its_booking = |record| {
+            head_of(record).is_some_and(|head| head.role == Role::Booking && Some(&head.name) == name.as_ref())
+        };
         match booking {
             _ if is_pending => only(BookingState::Pending),
             Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
@@ -81,6 +84,10 @@ impl Inventory {
                 terms: answer.trailer.remarks.terms,
             },
             Some((.., state)) => only(state),
+            // The records lack what a block has pruned as soon as that is executed, and it may never be committed.
+            None if records.lost_since(committed.records).any(|(_, record)| is_its_booking(record)) => {
+                only(BookingState::Pending)
+            }
             None => only(BookingState::Unknown),
         }
     }
@@ -190,10 +197,16 @@ impl Inventory {
             let mut seen =
                 BTreeSet::from_iter(page.bookings.iter().map(|old| (old.account.clone(), old.booking.clone())));
             let mut answer = Answer::default();
-            self.visit_unjudged(at.view, |account, head, record| {
+            let mut add = |account: &str, head: &Head, record: &[u8]| {
                 let booking = read_holds(record, &mut answer).and_then(|_| listed(account, head, &answer.holds));
                 page.bookings.extend(booking.filter(|new| seen.insert((new.account.clone(), new.booking.clone()))));
-            });
+            };
+            self.visit_unjudged(at.view, &mut add);
+            for (head, record) in
+                records.lost_since(committed.records).filter_map(|(_, old)| Some((head_of(old)?, old)))
+            {
+                accounts.get(&head.name.account.0).into_iter().for_each(|account| add(account, &head, record));
+            }
         }
         page
     }

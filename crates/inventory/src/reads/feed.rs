@@ -42,6 +42,8 @@ pub struct FeedPage {
     pub pruned_ms: Option<u64>,
     /// Records were pruned that the cursor's reader has not seen, and does not know to be missing. The page is empty.
     pub is_cursor_pruned: bool,
+    /// That is so only if the blocks that have no verdict yet are committed. The page is empty.
+    pub awaits_pruning: bool,
     /// The cursor may have passed records that a recovery has dropped, and so would skip their successors. The page is empty.
     pub is_cursor_dropped: bool,
     /// The cursor has come past more recoveries than this replica. The page is empty.
@@ -49,11 +51,12 @@ pub struct FeedPage {
 }
 
 impl FeedPage {
-    /// Notes the gaps that lie beyond a bookmark.
-    fn face(&mut self, bookmark: Bookmark, pruned: Pruned) {
+    /// Notes the gaps that lie beyond a bookmark, of which the `decided` ones are there for good.
+    fn face(&mut self, bookmark: Bookmark, pruned: Pruned, decided: Pruned) {
         if bookmark.next < pruned.end {
             self.pruned_ms = self.pruned_ms.max(Some(pruned.time_ms));
-            self.is_cursor_pruned |= bookmark.gaps_end < pruned.end;
+            self.is_cursor_pruned |= bookmark.next.max(bookmark.gaps_end) < decided.end;
+            self.awaits_pruning |= (decided.end..pruned.end).contains(&bookmark.next.max(bookmark.gaps_end));
         }
     }
 }
@@ -107,8 +110,10 @@ impl Inventory {
         let side = if let Audience::Ledger(ledger) = audience { self.side(ledger) } else { None };
         // Pruning shows in the records as soon as its block is executed, so the latest state says how far it went.
         let book = &self.book.state;
-        page.face(start.changes, book.summary.v2.pruned);
-        side.into_iter().for_each(|side| page.face(start.moves, side.state.summary.v2.pruned));
+        page.face(start.changes, book.summary.v2.pruned, committed.summary.v2.pruned);
+        if let Some(side) = side {
+            page.face(start.moves, side.state.summary.v2.pruned, side.decided().summary.v2.pruned);
+        }
         let (mut known, mut passed) = (0, 0);
         for (seen, track) in page.next.rewinds.iter_mut().zip(&self.sides) {
             let ends = &track.decided().summary.rewinds;
@@ -125,7 +130,7 @@ impl Inventory {
         }
         page.is_cursor_dropped |= passed != start.lineage && !page.is_cursor_ahead;
         page.next.lineage = known;
-        if page.is_cursor_pruned || page.is_cursor_dropped || page.is_cursor_ahead {
+        if page.is_cursor_pruned || page.awaits_pruning || page.is_cursor_dropped || page.is_cursor_ahead {
             return page;
         }
         let records = (&book.records, committed.records.end, book.summary.v2.pruned);

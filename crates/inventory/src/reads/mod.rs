@@ -275,7 +275,7 @@ impl Inventory {
             let units = (number < mark.pools.count && counts(number)).then(|| self.pool_view(side, mark, number, at));
             (
                 pools.name_text(number),
-                units.filter(|units| !units.retired || search.retired && !pools.is_pruned(number)),
+                units.filter(|units| !units.retired || search.retired && !pools.was_pruned(mark.pools, number)),
             )
         };
         if let Some(text) = &search.containing {

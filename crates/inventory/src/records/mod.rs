@@ -362,14 +362,15 @@ impl Records {
         self.swaps_since(mark).iter().map(|swap| (swap.number as u64, &swap.other))
     }
 
-    /// The records that those have lost, with their accounts.
+    /// The records that those have lost.
+    pub fn lost_since(&self, mark: RecordsMark) -> impl Iterator<Item = (Ordinal, &[u8])> {
+        let swaps = self.swaps_since(mark).iter();
+        swaps.flat_map(|swap| swap.slots.iter().map(|&slot| (swap.ordinal(slot), swap.other.get(slot))))
+    }
+
+    /// The same, each with its account.
     pub fn pruned_since(&self, mark: RecordsMark) -> Vec<(Ordinal, Var)> {
-        let lost = self.swaps_since(mark).iter().flat_map(|swap| {
-            swap.slots
-                .iter()
-                .filter_map(|&slot| Some((swap.ordinal(slot), head_of(swap.other.get(slot))?.name.account)))
-        });
-        lost.collect()
+        self.lost_since(mark).filter_map(|(ordinal, record)| Some((ordinal, head_of(record)?.name.account))).collect()
     }
 
     /// Fills the open chunk up with empty records if it has become large.

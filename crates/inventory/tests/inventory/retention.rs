@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use chimera_inventory::{Config, Inventory, PREEMPTION_MS, RETENTION_MS};
+use chimera_inventory::{Audience, Config, Inventory, PREEMPTION_MS, RETENTION_MS, View};
 use chimera_ops::*;
 use chimera_types::{Application, Hash, Header, PIECE_BYTES_MAX, Rules, Views};
 use serde_json::json;
@@ -94,6 +94,33 @@ fn keys_are_pruned_seven_days_after_the_last_of_their_pools_is_retired() {
     assert_eq!(chain.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
     assert_eq!(world.send(trip("0-0", 1)).reason, Some(Reason::UnknownPool));
     assert_eq!(world.send(trip("late", 1)).reason, Some(Reason::Cancelled));
+}
+
+#[test]
+fn no_read_takes_a_booking_for_pruned_before_that_is_decided() {
+    let mut world = busy_world();
+    [("hotel", "room"), ("rail", "seat")].into_iter().for_each(|(ledger, pool)| _ = retire(&mut world, ledger, pool));
+    let (chain, audience) = (world.main(), Audience::Account(ACCOUNT));
+    let cursor = chain.app.feed(audience, FeedCursor::START, 1).next;
+    let reads = |chain: &Chain| {
+        let page = chain.app.feed(audience, cursor, 1);
+        (chain.state("0-0"), page.changes.len(), page.is_cursor_pruned)
+    };
+    let is_listed = |chain: &Chain| {
+        let page = |start| chain.app.list_bookings((HOTEL, &["room".into()], None), start, 1_000, View::Decided);
+        let mut pages = std::iter::successors(Some(page(0)), |last| last.next.map(page));
+        pages.any(|page| page.bookings.iter().any(|listed| listed.booking == "0-0"))
+    };
+    assert_eq!(reads(chain), (BookingState::Booked, 1, false));
+    chain.time_ms += 2 * RETENTION_MS;
+    let mut tip = Hash::ZERO;
+    while chain.app.pruned_ms().is_none() {
+        chain.time_ms += 1_000;
+        tip = chain.joint(vec![]);
+    }
+    assert_eq!((reads(chain), is_listed(chain)), ((BookingState::Pending, 0, false), true));
+    chain.decide(&[HOTEL, RAIL], tip);
+    assert_eq!((reads(chain), is_listed(chain)), ((BookingState::Unknown, 0, true), false));
 }
 
 #[test]
@@ -239,5 +266,5 @@ fn a_block_that_makes_reads_miss_a_booking_before_it_is_decided_says_so_at_a_gat
         assert_eq!((chain.state("a"), chain.concerns.prunes), seen);
         seen
     });
-    assert_eq!(seen, [(BookingState::Booked, false), (BookingState::Unknown, true)]);
+    assert_eq!(seen, [(BookingState::Booked, false), (BookingState::Pending, true)]);
 }

@@ -166,6 +166,8 @@ fn feed_page(feed: &Feed, audience: Audience, (state, mut source): (View, Source
     if is_dropped || page.is_cursor_pruned {
         let error = if is_dropped { errors::dropped_cursor() } else { errors::pruned_cursor() };
         return Outcome { pruned_ms: page.pruned_ms, ..Outcome::error(None, error) };
+    } else if page.awaits_pruning {
+        return Outcome::error(None, errors::behind());
     }
     let ledger = if let Audience::Ledger(ledger) = audience { Some(ledger) } else { None };
     // A solo ledger's moves are in blocks above the committed one.
