@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Ballot, Block, Draft, Entry, Footprint, Hash, Height, LedgerId, Quorum};
+use chimera_types::{Admission, Ballot, Block, Draft, Entry, Footprint, Hash, Height, LedgerId, Quorum};
 
 use crate::context::Context;
 use crate::durations::{SNAPSHOT_VOTE_INTERVAL, WEIGHING_INTERVAL};
@@ -25,6 +25,8 @@ const RECORD_BYTES: u64 = 512;
 const WAITING_VOTER: u64 = 3;
 const RESTRICTED_LEADER: u64 = 4;
 const RESTRICTED_VOTER: u64 = 5;
+const NEWS_LEADER: u64 = 6;
+const NEWS_VOTER: u64 = 7;
 const PROPOSALS_MAX: u64 = 8;
 const SOLO_QUORUMS_MAX: u64 = 16;
 const SETTLING_LEADER: u64 = 6;
@@ -54,8 +56,10 @@ pub(crate) enum Terms {
     Any,
     /// It has no entries, and keeps up with the verdicts that let the root move.
     Settling,
-    /// It has only what its ledger needs to bring its items home.
-    Essential,
+    /// It has only what its ledger needs to bring its items home, and at first also essential news.
+    Essential {
+        with_news: bool,
+    },
 }
 
 /// What one block costs.
@@ -155,6 +159,13 @@ impl Quota {
         self.owes(Payer::Solo(ledger), RESTRICTED_LEADER)
     }
 
+    /// Whether a restricted ledger still orders an entry. The last quarter is for bringing items home. A leader that is a
+    /// quorum by itself has no voters to stop it at the end, and no partner would merge with what lies beyond.
+    pub fn has_room_for(&self, ledger: LedgerId, admission: Admission) -> bool {
+        let limit = if admission.can_wait { NEWS_LEADER } else { PROPOSALS_MAX };
+        admission.essential && !self.owes(Payer::Solo(ledger), limit)
+    }
+
     /// Whether it still orders the markers of validators that have lost their logs. Those have no other way back, so they
     /// get half of the room that is left before voters object.
     pub fn has_room_to_rejoin(&self, ledger: LedgerId) -> bool {
@@ -224,7 +235,9 @@ impl Quota {
                 .then_some((Payer::Joint, if sparing { Terms::Settling } else { Terms::Any }));
         }
         let (payer, terms) = match usual == Payer::Solo(ledger) {
-            true if self.owes(usual, RESTRICTED_VOTER) => (usual, Terms::Essential),
+            true if self.owes(usual, RESTRICTED_VOTER) => {
+                (usual, Terms::Essential { with_news: !self.owes(usual, NEWS_VOTER) })
+            }
             true => (usual, Terms::Any),
             false => (Payer::Voucher(ledger), Terms::Any),
         };
@@ -402,7 +415,8 @@ mod tests {
         let expected = [
             (1, (false, Some(Terms::Any), true)),
             (4, (true, Some(Terms::Any), true)),
-            (5, (true, Some(Terms::Essential), true)),
+            (5, (true, Some(Terms::Essential { with_news: true }), true)),
+            (7, (true, Some(Terms::Essential { with_news: false }), true)),
             (8, (true, None, true)),
             (16, (true, None, false)),
         ];

@@ -174,6 +174,7 @@ impl Application for Stub {
                 author: Some(party(account)),
                 work,
                 essential: false,
+                can_wait: false,
                 may_be_replay: number >= Stub::REPLAYS,
                 is_settlement: false,
             }),

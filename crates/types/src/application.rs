@@ -44,8 +44,10 @@ pub struct Admission {
     pub author: Option<Party>,
     /// The cost of executing it, in touches of a pool, of about 0.2 µs each.
     pub work: u64,
-    /// Its ledger needs it to bring its items home or change its validators, and nobody else can make another such.
+    /// Its ledger needs it to bring its items home or change its validators or keys, and no partner can make another such.
     pub essential: bool,
+    /// It is only news from elsewhere, which can come without end and without which items still go home.
+    pub can_wait: bool,
     /// Unless this is set, its first block won't take it for a replay either, even after a wait in a leader's queue.
     pub may_be_replay: bool,
     /// It is an account's batch with no new booking, such as payments, and may pass a backlog of those.

@@ -104,6 +104,7 @@ impl Application for Counter {
             author,
             work: bookings * BOOKING_WORK,
             essential: false,
+            can_wait: false,
             may_be_replay: false,
             is_settlement: false,
         })

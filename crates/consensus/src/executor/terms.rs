@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chimera_types::{Ballot, Block, Disk, Entry, Hash, Height, LedgerId};
+use chimera_types::{Admission, Ballot, Block, Disk, Entry, Hash, Height, LedgerId};
 
 use super::anchors::Vouched;
 use super::{Executor, Surroundings};
@@ -37,9 +37,9 @@ impl Executor {
         let meets_terms = match terms {
             Terms::Any => true,
             Terms::Settling => is_next(around, whole) && settles(&whole.block, around.cx.config.timing.window),
-            Terms::Essential => {
+            Terms::Essential { with_news } => {
                 is_next(around, whole)
-                    && self.is_essential(around, ledger, whole)
+                    && self.is_essential(around, ledger, whole, with_news)
                     && self.follow_line(around, ballot, whole)
             }
         };
@@ -61,7 +61,13 @@ impl Executor {
     }
 
     /// Whether a solo block has only essential entries, each for the first time, or is one that its round needs.
-    fn is_essential(&self, around: &mut Surroundings<impl Disk>, ledger: LedgerId, whole: &Whole) -> bool {
+    fn is_essential(
+        &self,
+        around: &mut Surroundings<impl Disk>,
+        ledger: LedgerId,
+        whole: &Whole,
+        with_news: bool,
+    ) -> bool {
         let (tree, draft) = (around.chain.tree(), &whole.block.header.draft);
         let parent = draft.links[0].parent;
         if whole.block.entries.is_empty() {
@@ -71,7 +77,8 @@ impl Executor {
         }
         let undecided = tree.chain(ledger, &parent).take_while(|node| node.height() > around.chain.decided(ledger).0);
         let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();
-        let passes = |entry| screen(around.cx, around.app, entry).is_ok_and(|admission| admission.essential);
+        let is_due = |admission: Admission| admission.essential && (with_news || !admission.can_wait);
+        let passes = |entry| screen(around.cx, around.app, entry).is_ok_and(is_due);
         whole.entry_hashes.iter().all(|hash| seen.insert(hash)) && whole.block.entries.iter().all(passes)
     }
 }

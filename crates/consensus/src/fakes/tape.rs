@@ -31,6 +31,8 @@ pub enum Command {
     FalseImport,
     /// The first ledger's import that admits the accounts.
     Admission,
+    /// Own business that can wait.
+    News(LedgerId, u64),
 }
 
 impl Command {
@@ -123,7 +125,7 @@ impl Application for Tape {
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
             Command::FalseImport => return Err(Rejection::Invalid),
             Command::Recovery(_) => return Err(Rejection::Stale),
-            Command::Own(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
+            Command::Own(ledger, _) | Command::News(ledger, _) => (Some(ledger), Party::Operator(ledger), 1),
             Command::NextSet(set) => (Some(set.id.ledger), Party::Operator(set.id.ledger), 1),
         };
         Ok(Admission {
@@ -131,6 +133,7 @@ impl Application for Tape {
             author: Some(author),
             work,
             essential: owner.is_some(),
+            can_wait: matches!(Command::of(entry), Some(Command::News(..))),
             may_be_replay: false,
             is_settlement: false,
         })

@@ -129,6 +129,7 @@ pub(crate) fn screen(cx: &Context, app: &mut dyn Application, entry: &Entry) -> 
             author: None,
             work: 1,
             essential: false,
+            can_wait: false,
             may_be_replay: false,
             is_settlement: false,
         },
@@ -150,8 +151,8 @@ impl Surroundings<'_> {
     fn bars(&self, entry: &Entry, admission: Admission) -> bool {
         let rejoins =
             |owner| matches!(entry, Entry::Marker { rejoin: true, .. }) && self.quota.has_room_to_rejoin(owner);
-        !admission.essential
-            && admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted && !rejoins(owner))
+        let has_room = |owner| self.quota.has_room_for(owner, admission) || rejoins(owner);
+        admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted && !has_room(owner))
     }
 
     /// A marker makes a ledger spend blocks, so only its own validators may send one.

@@ -264,7 +264,8 @@ impl Queue {
         let fits = |owner: Option<LedgerId>| owner.map_or(ballot.is_joint(), |owner| ballot.rank(owner).is_some());
         let heads = flow.lanes.iter().filter(|((_, owner, _), _)| fits(*owner)).filter_map(|(_, lane)| {
             let mut entries = lane.arrivals.iter().map(|arrival| (arrival, &self.entries[arrival]));
-            let is_due = |queued: &Queued| queued.awaited.is_empty() && (queued.admission.essential || !essential_only);
+            let suits_all = |Queued { admission, .. }: &Queued| admission.essential && !admission.can_wait;
+            let is_due = |queued: &Queued| queued.awaited.is_empty() && (!essential_only || suits_all(queued));
             let (arrival, head) = entries.find(|(_, queued)| is_due(queued))?;
             Some(((lane.served + head.cost(), arrival), head))
         });
@@ -349,6 +350,7 @@ mod tests {
             author: Some(Party::Operator(account)),
             work,
             essential: false,
+            can_wait: false,
             may_be_replay: false,
             is_settlement: false,
         };

@@ -104,6 +104,19 @@ fn a_few_faulty_leaders_in_a_row_do_not_put_off_a_restricted_ledgers_merge() {
 }
 
 #[test]
+fn no_amount_of_news_keeps_a_ledger_from_its_own_business() {
+    let mut cluster = with_a_restricted_ledger();
+    for number in 0..500 {
+        _ = cluster.replica(GATEWAY).submit(Command::News(A, number).entry());
+        cluster.run(200);
+    }
+    let own = cluster.submit(Command::Own(A, 0));
+    cluster.run(5_000);
+    assert!(cluster.proven(&own).is_some());
+    merges_again(&mut cluster);
+}
+
+#[test]
 fn a_ledger_keeps_half_of_its_quota_for_its_own_business() {
     let mut cluster = with_a_restricted_ledger();
     assert!(cluster.replica(GATEWAY).decided(A).0 < 700);

@@ -55,19 +55,30 @@ impl Inventory {
         let Some(side) = owner.and_then(|ledger| self.side(ledger)) else {
             let books = |command: &Command| matches!(&command.body, Body::Book(bundle) if !bundle.gives_up);
             let is_settlement = author.is_some() && !self.commands.iter().any(books);
-            return Ok(Admission { owner, author, work, essential: false, may_be_replay, is_settlement });
+            return Ok(Admission {
+                owner,
+                author,
+                work,
+                essential: false,
+                can_wait: false,
+                may_be_replay,
+                is_settlement,
+            });
         };
         if self.awaits_room(&side.state, &opened) {
             return Err(Rejection::Early);
         }
         let essential = match &opened {
             Opened::Batch(batch) => batch.head.author.operator().is_some() && self.has_new_key(side),
-            // Acknowledgements come with the transfers, and moves wait for them while an outbox is congested.
-            Opened::Import(_) => !opened.brings_units() || side.state.summary.is_congested(),
+            Opened::Import(_) => !opened.brings_units(),
             Opened::PeerHandover(PeerHandover { ledger, handover }) => handover.set.id.ledger == *ledger,
             _ => true,
         };
-        Ok(Admission { owner, author, work, essential, may_be_replay, is_settlement: false })
+        let can_wait = match &opened {
+            Opened::Import(import) => !import.only_acknowledges(),
+            other => matches!(other, Opened::Reveal(_)),
+        };
+        Ok(Admission { owner, author, work, essential, can_wait, may_be_replay, is_settlement: false })
     }
 
     /// Whether the operator's batch just decoded is more than a replay, which anybody could send.

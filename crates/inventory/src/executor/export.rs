@@ -235,7 +235,11 @@ impl Inventory {
                 proof.quorums.iter_mut().for_each(|quorum| *quorum = with_partners(sets, quorum, *ledger));
             }
             let is_due = is_news && !is_old && !self.lags_behind(export);
-            return if is_due { export.entries(&proof, missing) } else { Vec::new() };
+            // A solo side may have no room for the transfers, and its units can't go home through a slow channel.
+            let is_solo = self.side(*ledger).is_some_and(|side| side.decided().summary.outage.has_begun());
+            let goes_ahead = is_solo && missing > 0 && channel.is_slow() && head.received > channel.acknowledged();
+            let counts = goes_ahead.then_some(0).into_iter().chain([missing]).filter(|_| is_due);
+            return counts.flat_map(|count| export.entries(&proof, count)).collect();
         };
         let page = Page::new(*ledger, sets, known);
         let mut entries = Vec::from_iter(page.handovers.iter().map(|handover| entry(PEER_HANDOVER_TAG, handover)));

@@ -132,6 +132,10 @@ impl Import {
         self.first + self.transfers.len() as u64
     }
 
+    pub fn only_acknowledges(&self) -> bool {
+        self.transfers.is_empty()
+    }
+
     pub fn brings_units(&self) -> bool {
         self.transfers.iter().flatten().any(|item| matches!(item, Item::Units(_)))
     }

@@ -177,10 +177,6 @@ impl SideSummary {
         self.authority.admits(account, signer)
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.channels.unacknowledged().any(|(_, channel)| channel.is_beyond(1))
-    }
-
     pub fn is_unsettled_at(&self, height: Height) -> bool {
         self.unsettled.first().is_some_and(|first| first.height <= height)
     }

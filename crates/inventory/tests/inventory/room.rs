@@ -16,7 +16,7 @@ fn small(world: &mut World) -> Inventory {
     with_room(world, SIDE_BYTES_MAX)
 }
 
-fn with_room(world: &mut World, side_bytes_max: u64) -> Inventory {
+pub fn with_room(world: &mut World, side_bytes_max: u64) -> Inventory {
     let config = Config {
         seed: [1; 16],
         keep_receipts: true,
@@ -110,7 +110,7 @@ fn an_operation_whose_key_may_have_been_pruned_is_not_essential() {
 }
 
 /// With `side_bytes_max` in `hotel+rail`, which has these many rooms and seats.
-fn stocked_with_room(side_bytes_max: u64, count: u32) -> World {
+pub fn stocked_with_room(side_bytes_max: u64, count: u32) -> World {
     let mut world = World::new(u64::MAX);
     world.main().app = with_room(&mut world, side_bytes_max);
     world.stock("hotel", "room", &format!("0-{}", count - 1), "hotel+rail");
@@ -180,7 +180,7 @@ fn pulls_go_on_once_those_that_took_their_room_are_old() {
 }
 
 /// While rail is dark: carries what hotel's base chain and its solo chain have for each other, and makes the blocks that are due.
-fn carry_alone(world: &mut World) {
+pub fn carry_alone(world: &mut World) {
     loop {
         let arrivals = world.imports(HOTEL, "hotel+rail", "hotel");
         arrivals.into_iter().for_each(|import| _ = world.chain("hotel").commit(vec![import]));
@@ -202,7 +202,7 @@ pub fn recall_from_solo_partition(world: &mut World) {
     carry_alone(world);
 }
 
-fn free_at_home(world: &mut World, pool: &str) -> String {
+pub fn free_at_home(world: &mut World, pool: &str) -> String {
     world.chain("hotel").pool(HOTEL, pool)[0].clone()
 }
 
@@ -427,4 +427,18 @@ fn a_recovery_forgets_a_wish_for_no_pulls() {
     crate::amending::recover(&mut world, &[]);
     world.stock("hotel", "room", "300-309", "hotel");
     assert_eq!(pull_from(&mut world, "hotel", 101), None);
+}
+
+#[test]
+fn an_acknowledgment_passes_the_news_that_a_solo_side_has_no_room_for() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 1_000);
+    for key in 0..300 {
+        let chain = world.main();
+        chain.solo(HOTEL, vec![chain.batch(&[move_rooms(&key.to_string(), 1, "hotel+rail", "hotel")])]);
+    }
+    world.order(json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["room"]}));
+    world.deliver("hotel+rail", "hotel");
+    let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+    let ranks = imports.iter().map(|import| world.main().app.admit(import).map(|it| (it.essential, it.can_wait)));
+    assert_eq!(Vec::from_iter(ranks), [Ok((true, false)), Ok((true, true))]);
 }
