@@ -7,6 +7,7 @@
 mod budgets;
 mod charters;
 mod older;
+mod pulls;
 mod recovery;
 mod revocations;
 mod terms;

@@ -26,7 +26,8 @@ fn stay(key: &str, nights: &[&str], partners: &[&str]) -> Value {
 fn said(net: &Net, account: &str, request: Value) -> Value {
     let manifest = net.manifest();
     let gateway = if account == "marketplace" { &manifest.gateways[0] } else { &manifest.other_gateways[0] };
-    let outcome = send(net, gateway, gateway.token.as_ref().unwrap_or(&manifest.token), request);
+    let ask = || send(net, gateway, gateway.token.as_ref().unwrap_or(&manifest.token), request.clone());
+    let outcome = eventually("an outcome", || Some(ask()).filter(|outcome| outcome["status"] != "pending"));
     outcome[if outcome["status"] == "refused" { "reason" } else { "status" }].clone()
 }
 
@@ -61,6 +62,14 @@ fn remove_account(net: &Net, ledger: &str) {
     operate(net, ledger, removal);
 }
 
+fn await_removal(net: &Net, repeat: &Value) {
+    let manifest = net.manifest();
+    eventually("the removal", || {
+        post_to(&manifest.gateways[0].url, &manifest.token, repeat)
+            .filter(|answer| answer["error"]["code"] == "unauthorized")
+    });
+}
+
 #[test]
 fn an_amendment_pulls_from_a_partition_that_has_turned_the_account_away() {
     let net = up_with(APART, "1");
@@ -68,12 +77,63 @@ fn an_amendment_pulls_from_a_partition_that_has_turned_the_account_away() {
     assert_eq!(said(&net, "marketplace", stay("flier", &["suite"], &["air"])), "committed");
     assert_eq!(said(&net, "marketplace", stay("guest", &["seats"], &["rail"])), "committed");
     remove_account(&net, "hotel");
-    let (manifest, repeat) = (net.manifest(), stay("flier", &["suite"], &["air"]));
-    eventually("the removal", || {
-        post_to(&manifest.gateways[0].url, &manifest.token, &repeat)
-            .filter(|answer| answer["error"]["code"] == "unauthorized")
-    });
+    await_removal(&net, &stay("flier", &["suite"], &["air"]));
     let amend = json!({"op": "amend", "key": "move", "ledger": "hotel", "partition": "hotel+rail", "account": "marketplace",
         "booking": "guest", "leg": 0, "reason": "leak", "to": {"pools": ["suite"], "count": 1}});
     assert_eq!(operate(&net, "hotel", amend)["status"], "committed");
+}
+
+/// The account has one of the two rooms that it may have, with a flight. Returns a booking of two more, and a check of one.
+fn with_half_a_cap_used(net: &Net) -> (Value, Value) {
+    share(net, "room", "0-9", "hotel");
+    let rules = json!({"shared": true, "max_per_account": 2});
+    operate(
+        net,
+        "hotel",
+        json!({"op": "set_rules", "key": "cap", "ledger": "hotel", "pools": ["room"], "rules": rules}),
+    );
+    assert_eq!(said(net, "marketplace", stay("flier", &["room"], &["air"])), "committed");
+    let rooms = |count| json!([{"ledger": "hotel", "pools": ["room"], "count": count}]);
+    (json!({"op": "book", "key": "more", "legs": rooms(2)}), json!({"op": "check", "options": rooms(1)}))
+}
+
+#[test]
+fn units_in_an_opened_partition_count_against_the_cap_of_an_account_that_its_partner_has_removed() {
+    let net = up_with(APART, "1");
+    let (beyond, check) = with_half_a_cap_used(&net);
+    remove_account(&net, "air");
+    await_removal(&net, &stay("flier", &["room"], &["air"]));
+    assert_eq!(said(&net, "marketplace", beyond), "max_per_account");
+    eventually("a check", || (ask(&net, 0, check.clone())["options"][0]["available"] == true).then_some(()));
+    assert_eq!(said(&net, "marketplace", stay("within", &["room"], &["rail"])), "committed");
+}
+
+#[test]
+fn a_gateway_on_an_empty_disk_counts_the_units_that_are_held_with_a_dark_partner() {
+    let net = up_with(APART, "2");
+    let (beyond, check) = with_half_a_cap_used(&net);
+    let gateway = net.manifest().gateways[0].name.clone();
+    ["a".into(), gateway.clone()].into_iter().for_each(|name| _ = net.control().ask(Request::Kill(name)).unwrap());
+    std::fs::remove_dir_all(net.path("net/data").join(&gateway)).unwrap();
+    net.control().ask(Request::Start(gateway)).unwrap();
+    assert_eq!(said(&net, "marketplace", beyond), "max_per_account");
+    eventually("a check", || (ask(&net, 0, check.clone())["options"][0]["available"] == true).then_some(()));
+}
+
+#[test]
+fn a_first_booking_that_plans_beyond_the_accounts_limit_reaches_its_outcome() {
+    let net = up_with(APART, "1");
+    share(&net, "suite", "0-9", "air+hotel");
+    operate(
+        &net,
+        "hotel",
+        json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": "marketplace", "max_units": 2}),
+    );
+    let book = |partner: &str, options: Value| {
+        let legs = json!([{"ledger": "hotel", "any_of": options}, {"ledger": partner, "pools": ["seats"], "count": 1}]);
+        said(&net, "marketplace", json!({"op": "book", "key": partner, "legs": legs}))
+    };
+    let option = |pool, count| json!({"pools": [pool], "count": count});
+    assert_eq!(book("bus", json!([option("suite", 3), option("seats", 3)])), "account_limit");
+    assert_eq!(book("rail", json!([option("seats", 3), option("suite", 2)])), "committed");
 }

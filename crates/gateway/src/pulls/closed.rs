@@ -11,7 +11,8 @@ use chimera_ops::{Ask, CountQuery, Holding};
 use chimera_types::{Height, LedgerId, PartitionId};
 
 use super::sender::Heard;
-use super::task::{PullTask, Step};
+use super::task::{Peers, PullTask, Step};
+use crate::shared::Closure;
 use crate::view::Context;
 
 impl PullTask {
@@ -24,6 +25,23 @@ impl PullTask {
             .filter(|(source, _)| source.1 == ledger)
             .map(|(source, &through)| (source.0, through))
             .collect()
+    }
+
+    /// Adds to a round of quota the opened partitions that turn the account away, which are no sources.
+    pub(super) fn add_closed_openings(&mut self, ledger: LedgerId, peers: Peers, context: &Context) {
+        if self.write.operator.is_some() {
+            return;
+        }
+        let (shared, begun) = (context.shared, self.pulling().begun);
+        for partition in
+            peers(ledger).into_iter().filter(|&own| own.is_opened() && shared.health.is_turned_away_from(own))
+        {
+            let source = (partition, ledger);
+            match shared.exclusions.inquire((source, Closure::InEffect), begun, self.home) {
+                true => self.round.closed.push(source),
+                false => self.round.suspects.push(source),
+            }
+        }
     }
 
     pub(super) fn note_if_solo(&mut self, ledger: LedgerId, can_pull: bool, context: &Context) {

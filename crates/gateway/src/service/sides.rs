@@ -12,12 +12,25 @@ pub(super) struct Herald {
     /// That of the sides when they were last shown, and the count of the ledgers that were known.
     version: Option<(u64, usize)>,
     base: Base,
+    /// In an opened partition: that it has been shown to know the account.
+    is_introduced: bool,
 }
 
 impl Herald {
+    fn publish_introduction(&mut self, context: &Context) {
+        let account = context.shared.authority.account.as_deref();
+        if let Some(account) = account.filter(|_| !self.is_introduced && context.partition.is_opened()) {
+            let admissions = context.replica.app().admissions();
+            self.is_introduced = context.ledgers().iter().all(|&ledger| admissions.has_heard_of(ledger, account));
+            if self.is_introduced {
+                context.shared.sides.note_introduced(context.partition);
+            }
+        }
+    }
+
     /// Call it before any read sees a newly decided state.
     pub fn publish(&mut self, router: &Router, context: &Context) {
-        let [ledger] = *context.ledgers() else { return };
+        let [ledger] = *context.ledgers() else { return self.publish_introduction(context) };
         let (app, shared) = (context.replica.app(), context.shared);
         // The node's network grows after the router's, and it follows no partition of a ledger that it lacks.
         let Some(network) = shared.node().map(|node| node.network()) else { return };

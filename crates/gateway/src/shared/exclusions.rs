@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use chimera_inventory::Admissions;
-use chimera_types::{Identity, LedgerId, PartitionId};
+use chimera_types::{Identity, LedgerId, Members, PartitionId};
 use parking_lot::Mutex;
 
 type Source = (PartitionId, LedgerId);
@@ -38,6 +38,16 @@ impl Exclusions {
 
     pub fn excludes(&self, partition: PartitionId, account: &str) -> bool {
         self.admissions(partition).is_some_and(|admissions| admissions.exclude(account, &self.keys_of(account)))
+    }
+
+    /// The opened partitions that the account has used, and from which a member has removed it.
+    pub fn openings_closed_to(&self, account: &str) -> Vec<PartitionId> {
+        let (keys, all) = (self.keys_of(account), self.admissions.lock());
+        let is_closed = |(partition, admissions): &(&PartitionId, &Admissions)| {
+            let has_used = |members: Members| members.iter().all(|&ledger| admissions.has_heard_of(ledger, account));
+            partition.members().is_some_and(has_used) && admissions.exclude(account, &keys)
+        };
+        all.iter().filter(is_closed).map(|(&partition, _)| partition).collect()
     }
 
     pub fn admissions(&self, partition: PartitionId) -> Option<Admissions> {

@@ -35,6 +35,9 @@ pub struct Sides {
     /// Each with the time at which this process heard of it.
     readable: RwLock<BTreeMap<(LedgerId, Known, PartitionId), Instant>>,
     bases: RwLock<BTreeMap<LedgerId, Base>>,
+    /// The partitions whose own state shows that all members have told them of the account. A new gateway can't hear that
+    /// from a dark member's base chain.
+    introduced: RwLock<BTreeSet<PartitionId>>,
 }
 
 impl Sides {
@@ -58,8 +61,15 @@ impl Sides {
         self.readable.read().contains_key(&(ledger, known, partition))
     }
 
+    pub fn note_introduced(&self, partition: PartitionId) {
+        self.introduced.write().insert(partition);
+    }
+
     /// The members that have yet to tell an opened partition of the account.
     pub fn strangers(&self, partition: PartitionId) -> Vec<LedgerId> {
+        if self.introduced.read().contains(&partition) {
+            return Vec::new();
+        }
         let members = partition.members().into_iter().flat_map(|members| members.iter().copied());
         members.filter(|&ledger| !self.has(ledger, Known::Account, partition)).collect()
     }

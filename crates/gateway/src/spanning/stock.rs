@@ -89,9 +89,9 @@ impl Site {
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
         let (mut holders, mut sources, mut capped_in) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         let (account, mut placed) = (view.shared.authority.account.as_deref().unwrap_or_default(), BTreeSet::new());
-        let knows_account = |&holder: &PartitionId| match holder.is_opened() {
-            true => view.network.knows(holder) && app.has_introduced(account, holder),
-            false => !view.shared.health.is_turned_away_from(holder),
+        let knows_account = |&holder: &PartitionId| {
+            (!holder.is_opened() || (view.network.knows(holder) && app.has_introduced(account, holder)))
+                && !view.shared.health.is_turned_away_from(holder)
         };
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();

@@ -136,7 +136,12 @@ impl Local<'_> {
         }
         let summary = &mut self.side.summary;
         summary.v2.pulls.note_served(key);
-        match wants_units && summary.rules.charges_pulls_in_vain() {
+        let is_deposit = match pull.ask {
+            Ask::Units(_) => summary.rules.charges_pulls_in_vain(),
+            Ask::Quota(_) => summary.rules.pulls_quota_on_deposit(),
+            _ => false,
+        };
+        match is_deposit {
             true => summary.v2.pulls.take_deposit(puller, most, now_ms),
             false => summary.v2.pulls.charge(puller, most),
         }

@@ -1,7 +1,8 @@
 //! What a side remembers of recent pulls: their keys, each account's spending, and the claims on units that arrived.
 //!
 //! An account pays only for the units that it pulls in vain. That shows seconds later, and only on the base chain, to
-//! which they come back. Until then each pulled unit takes a *deposit* out of the same budget.
+//! which they come back. Until then each pulled unit takes a *deposit* out of the same budget. Quota can't be hoarded,
+//! since it is the account's own. Its pulls take only the deposit, which bounds the keys that are kept.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::{Author, Seniority, Units};

@@ -200,6 +200,27 @@ fn an_account_pays_nothing_for_pulled_units_that_are_booked() {
 }
 
 #[test]
+fn an_account_pays_nothing_for_the_parts_of_its_cap_that_it_pulls() {
+    for (rules, later) in [(Rules::V4, Some(Reason::AccountLimit)), (Rules::LATEST, None)] {
+        let mut world = large_world(rules);
+        set_rules(&mut world, &["room"], json!({"shared": true, "max_per_account": 10}));
+        let others = (1..128).map(|number| PoolDigest::of(&format!("other/{number}")));
+        let ask = Ask::Quota([PoolDigest::of("room")].into_iter().chain(others).map(|pool| (pool, 10)).collect());
+        let pull_quota = |world: &mut World, (from, to): (&str, &str), number: usize| {
+            let now_ms = world.chain(from).time_ms;
+            send(world, from, pull(&number.to_string(), to, now_ms, ask.clone()))
+        };
+        let is_served = |&number: &usize| {
+            pull_quota(&mut world, ("hotel+rail", "hotel"), number);
+            pull_quota(&mut world, OUTWARD, number).is_none()
+        };
+        assert_eq!((0..4_096).take_while(is_served).count(), (1 << 18) / 128);
+        wait(&mut world, 14_000);
+        assert_eq!(send(&mut world, "hotel", pull("late", "hotel+rail", 1_040_000, any_rooms(1))), later);
+    }
+}
+
+#[test]
 fn it_pays_for_those_that_go_home_or_that_it_pulls_back() {
     for pulls_back in [false, true] {
         let mut world = large_world(Rules::LATEST);

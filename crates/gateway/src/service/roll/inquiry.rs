@@ -1,6 +1,6 @@
 //! Asks validators which partitions are closed to this gateway's account, and answers such questions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use chimera_node::roll::{INQUIRY_POOLS_MAX, RollCall, Survey};
@@ -61,13 +61,18 @@ pub(super) fn answer(from: Identity, number: u64, pools: &[Pool], context: &mut 
         let question = (number, account.into(), app.admissions());
         shared.hearings.questions.post(peer, (from, context.partition), question, shared.node());
     }
+    // Their free units are recalled like any opened partition's, so only the account's own have to be counted.
+    let is_sibling = |&peer: &_| context.network.ledgers_of(peer).iter().any(|own| context.ledgers().contains(own));
+    let opened = shared.exclusions.openings_closed_to(account).into_iter().filter(is_sibling);
+    let closed = closed.into_iter().chain(opened).collect();
     context.replica.send_roll_call([from], RollCall::Exclusions(number, closed).encode());
 }
 
 impl Inquirer {
     pub fn hear(&mut self, from: Identity, number: u64, (closed, how): (&[PartitionId], Closure), context: &Context) {
         if let Some(&Inquiry { sent, .. }) = self.find(number) {
-            let known = closed.iter().filter(|partition| context.network.partitions().contains(partition));
+            let is_known = |&&own: &&_| context.network.partitions().contains(&own) || context.shared.runs(own);
+            let known = closed.iter().filter(is_known);
             self.answers.extend(known.map(|&partition| ((from, (partition, how)), sent)));
             self.count_due_ms.get_or_insert(context.now_ms + COUNT_INTERVAL_MS);
         }
@@ -95,12 +100,10 @@ impl Inquirer {
     pub fn turn(&mut self, context: &mut Context) {
         if self.count_due_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_some() {
             self.answers.retain(|(from, _), _| context.replica.is_validator(from));
-            for &ledger in context.ledgers() {
-                for peer in context.view().other_partitions(ledger) {
-                    for how in [Closure::InEffect, Closure::Confirmed] {
-                        let time = closed_as_of((peer, how), context.replica.sets().latest(ledger), &self.answers);
-                        time.into_iter().for_each(|time| context.shared.exclusions.attest(((peer, ledger), how), time));
-                    }
+            for (peer, how) in BTreeSet::from_iter(self.answers.keys().map(|&(_, closed)| closed)) {
+                for &ledger in context.ledgers().iter().filter(|own| context.network.ledgers_of(peer).contains(own)) {
+                    let time = closed_as_of((peer, how), context.replica.sets().latest(ledger), &self.answers);
+                    time.into_iter().for_each(|time| context.shared.exclusions.attest(((peer, ledger), how), time));
                 }
             }
         }
