@@ -37,9 +37,14 @@ fn a_lagging_partition_answers_behind_until_it_has_caught_up_and_the_others_go_o
     let mut endpoint =
         transport.endpoint_for(&cluster.network, cluster.network.partition_named(SHARED).unwrap()).unwrap();
     let _listener = transport.listen(TcpListener::bind(&card.address).unwrap(), |_| {}).unwrap();
-    let proof = booked.unwrap().proof.unwrap();
+    let mut proof = booked.unwrap().proof.unwrap();
     for op in [local(SHARED), with(bundle("late"), json!({"wait_ms": 50}))] {
         eventually("it says that it is behind", || {
+            // If the cut came between a block and its decision, it has now caught up, and must miss another.
+            if cluster.post("lagging", ACCOUNT, &local(SHARED)).height >= Some(proof.header.draft.height) {
+                let outcome = cluster.commit(ACCOUNT, &bundle(&format!("k{}", keys.next().unwrap())));
+                proof = outcome.certificate.unwrap().proof.unwrap();
+            }
             cluster.post("lagging", ACCOUNT, &latest);
             let mut events = Vec::new();
             (0..10).for_each(|_| endpoint.poll(Some(Duration::from_millis(5)), &mut events).unwrap());
