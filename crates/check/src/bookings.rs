@@ -234,6 +234,11 @@ impl<'a> Stories<'a> {
         }
     }
 
+    fn may_have_lost_legs(&mut self, partition: Name, key: &'a str) -> bool {
+        let made = self.story(partition, key).write.map(|number| &self.writes[number]);
+        made.is_none_or(|write| write.losses.is_some() || write.outcome.is_none())
+    }
+
     fn write(&mut self, number: usize) {
         let write = &self.writes[number];
         let Some(outcome) = write.outcome else { return };
@@ -245,7 +250,8 @@ impl<'a> Stories<'a> {
                 // An operator is told that once its own legs are gone.
                 _ if op.op == Kind::Attest
                     && op.account.is_some()
-                    && matches!(outcome.reason(), "cancelled" | "revoked") =>
+                    && matches!(outcome.reason(), "cancelled" | "revoked")
+                    && self.may_have_lost_legs(partition, key) =>
                 {
                     self.report.cannot_judge("an operator's attestations of legs that are said to be gone")
                 }
@@ -349,11 +355,7 @@ impl<'a> Stories<'a> {
     fn read(&mut self, read: &'a Read) {
         let View::Booking { key, booking, ledger } = &read.view else { return };
         // A ledger hears no more of a booking once its own legs are cancelled.
-        let made = self.story(read.chain.partition, key).write.map(|number| &self.writes[number]);
-        if ledger.is_some()
-            && booking.holds.is_empty()
-            && made.is_none_or(|write| write.losses.is_some() || write.outcome.is_none())
-        {
+        if ledger.is_some() && booking.holds.is_empty() && self.may_have_lost_legs(read.chain.partition, key) {
             return self.report.cannot_judge("an operator's reads of bookings in which it may have no leg");
         }
         let claim = match booking.state.as_str() {

@@ -239,7 +239,7 @@ class Reads(State):
             )
         if line["clock_ms"] < -5000:
             self.expect(
-                "known: a slow clock shows no lapsed hold",
+                "a slow clock shows no lapsed hold",
                 not booked & self.lapsed(pool, line["t0"] * 1000, LAPSE_MS + 2000),
                 line,
             )

@@ -13,6 +13,7 @@ fn an_attestation_has_just_what_its_booking_has() {
     breaks(Promise::WholeBundles, &[booked.clone(), by_hotel(attest(holds.clone()))]);
     breaks(Promise::BookingLifecycle, &[booked.clone(), about("cancel", "a", 2, "released"), attest(holds.clone())]);
     breaks(Promise::BookingLifecycle, &[booked.clone(), refused(attest(json!([])), "cancelled")]);
+    breaks(Promise::BookingLifecycle, &[booked.clone(), refused(by_hotel(attest(json!([]))), "cancelled")]);
 }
 
 #[test]

@@ -287,6 +287,27 @@ fn a_validator_stays_for_a_ledger_whose_charter_neither_the_command_nor_the_node
 }
 
 #[test]
+fn so_it_does_at_its_new_process_while_that_ledger_has_yet_to_switch_keys() {
+    let mut site = Site::generate_with(&[("a", 1, 1), ("b", 3, 3)]);
+    site.start_all();
+    site.add_successor("a", "next", "hotel,rail");
+    site.kill("next");
+    site.move_to("ferry", "next.validator.toml");
+    site.write_charter("ferry", "../keys/a", "--number 77", "ferry").ok();
+    site.install_at("ferry", "ferry.json").ok();
+    site.write("next.validator.toml", site.read("next.validator.toml").replace(r#""rail""#, r#""rail", "ferry""#));
+    site.start("next");
+    eventually("its API", || site.get("next", "/healthz"));
+    for ledger in ["hotel", "rail"] {
+        site.run(ledger, &format!("validators rotate --ledger {ledger} --card next.card.json")).ok();
+    }
+    let ask = |question| site.run_at(site.api("next"), "account", question);
+    eventually("its word", || (ask("status --stop a --ledger hotel --ledger rail").code == 0).then_some(()));
+    let said = ask("status --stop a").exits(3).out;
+    assert!(said.contains("lacks the charter or addition of 1 of its ledgers"), "{said}");
+}
+
+#[test]
 fn an_operators_command_does_not_overlook_a_partner_whose_charter_it_lacks() {
     let site = site_with_a_ferry();
     allow_each_other(&site);

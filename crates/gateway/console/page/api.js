@@ -26,7 +26,8 @@
  *   index?: number, assurance?: string, holds?: Hold[], certificate?: Certificate, pools?: Pool[], time_ms?: number,
  *   booking?: BookingState, changes?: Change[], next?: string, more?: boolean, passed_over?: string[],
  *   statement?: {ledger: string, account: string, count: number, hash: string},
- *   bookings?: (BookingState & {partition: string})[], options?: {reason?: string, free: number}[]}} Outcome
+ *   bookings?: (BookingState & {partition: string})[], options?: {reason?: string, free: number}[],
+ *   account?: {max_units?: number, units: number}, rules?: {max_per_account?: number}}} Outcome
  */
 
 /** Longer than an operation's default `wait_ms`. */

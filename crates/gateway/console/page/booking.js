@@ -96,7 +96,9 @@ export class Booking {
     if (!(details instanceof HTMLElement)) return;
     const { partition = "", booking = "" } = details.dataset;
     const lookup = ++this.#lookups;
-    const now = await this.#api.booking(partition, booking);
+    const { booking: now, error } = await this.#api.lookUp(booking, partition);
+    if (error?.code === "unauthorized" && details.isConnected && !details.querySelector(".muted"))
+      details.append(muted("This is how it was made. This token may not look it up, so it may have changed or ended."));
     if (!now || !details.isConnected || lookup < this.#followed) return;
     this.#followed = lookup;
     const shown = find("#outcome .badge", HTMLElement);
@@ -188,11 +190,14 @@ export class Booking {
     const options = legs.map((leg, at) => ({ ...leg, count: Math.min(needs[at] ?? 0, UNITS_MAX) }));
     this.#fields.disabled = true;
     const query = { options, partition: partitionOf({ key: "", legs: options }) };
-    const answer = await this.#api.read("check", query).catch(() => undefined);
+    const [answer, caps] = await Promise.all([
+      this.#api.read("check", query).catch(() => undefined),
+      Promise.all(legs.map((leg, at) => this.#capOnSum(query.partition, legs, leg, needs[at] ?? 0))),
+    ]);
     this.#fields.disabled = false;
     if (!answer?.options) return show("#outcome", element("p", "problem", answer ? explainError(answer) : NO_ANSWER));
     const judged = answer.options.map(({ reason, free }, at) => ({
-      reason: reason ?? (free < (needs[at] ?? 0) ? "sold_out" : undefined),
+      reason: reason ?? (free < (needs[at] ?? 0) ? "sold_out" : caps[at]),
       free,
     }));
     const rows = judged.map(({ reason, free }, at) => [
@@ -201,6 +206,24 @@ export class Booking {
       reason === "busy" ? "Not known yet" : reason ? `No: ${explainRefusal({ status: "refused", reason })}.` : "Yes",
     ]);
     show("#outcome", table(["Pool", "Free", "Available"], rows));
+  }
+
+  /**
+   * The cap that a leg passes only together with others, which no single option shows. It is `busy` if that can't be told.
+   * @type {(partition: string, legs: Leg[], leg: Leg, ofPool: number) => Promise<"account_limit" | "max_per_account" | "busy" | undefined>}
+   */
+  async #capOnSum(partition, legs, { ledger, pools }, ofPool) {
+    const ofLedger = legs.reduce((sum, leg) => sum + (leg.ledger === ledger ? leg.count : 0), 0);
+    if (ofLedger > Math.min(ofPool, UNITS_MAX)) {
+      const account = (await this.#api.read("read_account", { partition, ledger }).catch(() => undefined))?.account;
+      if (!account) return "busy";
+      if (account.units + ofLedger > (account.max_units ?? Infinity)) return "account_limit";
+    }
+    if (ofPool <= UNITS_MAX) return undefined;
+    const pool = await this.#api.read("read_pool", { partition, ledger, pool: pools[0] }).catch(() => undefined);
+    const cap = pool?.rules?.max_per_account;
+    if (cap !== undefined && ofPool > cap) return "max_per_account";
+    return cap !== undefined || pool?.status !== "ok" ? "busy" : undefined;
   }
 
   /** The key changes only after a final outcome, and a commit empties the form, so pressing again can't book twice. */

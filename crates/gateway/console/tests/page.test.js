@@ -600,6 +600,21 @@ pageTest("Check adds up the legs that compete for a pool", async (page) => {
   await shows(page.locator("#outcome"), "zz/home3No: too few");
 });
 
+pageTest("Check adds up a ledger's legs against the account's cap", async (page) => {
+  const json = { status: "ok", account: { name: "marketplace", admitted: true, max_units: 4, units: 3 } };
+  await page.route("**/v1/ops", (route) =>
+    route.request().postDataJSON().op === "read_account" ? route.fulfill({ json }) : route.continue(),
+  );
+  await fillTrip(page, "zz/own");
+  await page.locator(".leg").first().getByLabel("Ledger").selectOption("hotel");
+  await page.locator(".leg").first().getByLabel("Pool").fill("zz/trio");
+  await page.getByRole("button", { name: "Add leg" }).click();
+  await page.locator(".leg").last().getByLabel("Ledger").selectOption("rail");
+  await page.locator(".leg").last().getByLabel("Pool").fill("train");
+  await page.getByRole("button", { name: "Check" }).click();
+  await shows(page.locator("#outcome"), /zz.trio3No: .*zz.own3No: .*Yes/);
+});
+
 pageTest("a form without a pool or without legs says so", async (page) => {
   await page.getByRole("button", { name: "Check" }).click();
   await page.locator(".pool:invalid:focus").waitFor();
@@ -670,6 +685,7 @@ pageTest("a token with a prefix sees its pools, and learns that it may not cance
   await page.getByRole("button", { name: "Give up" }).click();
   await shows(page.locator("#outcome"), "had gone through, and this token may not cancel it");
   assert.ok(await page.getByLabel("Booking key").isEnabled());
+  await shows(page.locator("#outcome"), "may have changed or ended");
 });
 
 test("a validator says where a marketplace's bookings are", async (context) => {

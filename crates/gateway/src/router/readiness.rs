@@ -2,7 +2,7 @@
 //!
 //! It is *ready* once it has caught up, for as long as it has its disk and its peers and isn't stopping. What goes wrong in
 //! one partition shows only there, which answers `behind`. All gateways may share such a lag, and a load balancer that
-//! dropped them for it would stop the other partitions too.
+//! dropped them for it would stop the other partitions too. A gateway that serves none has nothing to lose by that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,10 +46,12 @@ impl Router {
         let troubles = troubles::troubles(&self.shared);
         if let Some(trouble) = troubles.iter().find(|trouble| trouble.disables_process()) {
             return Err(trouble.text.clone());
-        } else if self.has_caught_up.load(Relaxed) {
-            return Ok(());
         }
         let (running, network) = (running(), self.shared.network());
+        let serves_none = || !running.is_empty() && running.iter().all(|&one| !self.route(one).is_ready(None));
+        if self.has_caught_up.load(Relaxed) && !(self.shared.authority.is_gateway() && serves_none()) {
+            return Ok(());
+        }
         let awaited = self.awaited_among(&running);
         if running.is_empty() {
             Err("replicating no partition yet".into())
@@ -140,6 +142,16 @@ mod tests {
             assert_eq!(readiness(&router), Ok(()));
             assert_eq!(ALL.map(|id| router.gates(id, None).is_ok()), [true, true, is_ready]);
         }
+    }
+
+    #[test]
+    fn a_gateway_that_lags_in_every_partition_is_unready_until_it_serves_one() {
+        let router = gateway(&ALL);
+        assert_eq!(readiness(&router), Ok(()));
+        ALL.iter().for_each(|&id| set_ready(&router, id, false));
+        assert!(readiness(&router).is_err_and(|why| why.starts_with("catching up")));
+        set_ready(&router, ALL[0], true);
+        assert_eq!(readiness(&router), Ok(()));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use chimera_types::{Addition, Card, Epoch, Identity, LedgerId, SetId, Sets, Vali
 use futures_util::future::join_all;
 
 use super::approvals;
-use super::served::Served;
+use super::served::{Ledgers, Served};
 use crate::commands::output::printable;
 use crate::commands::target::Connection;
 
@@ -157,9 +157,17 @@ impl Inquiry<'_> {
                 Some(own) => Some(Served::by_own_api(network, own)),
                 None => Served::by_call(network, &cards)?,
             };
+            // A stop is of a name, and a retirement of one key.
+            let word = word.map(|Served { by_key, configured }| match self.leaver {
+                Leaver::Stopping(_) => Ledgers {
+                    known: &by_key.known | &configured.known,
+                    unknown: by_key.unknown.max(configured.unknown),
+                },
+                Leaver::Retiring(..) => by_key,
+            });
             objections.extend(match &word {
-                Some(Served { unknown: 0, .. }) => None,
-                Some(Served { unknown, .. }) => Some(format!(
+                Some(Ledgers { unknown: 0, .. }) => None,
+                Some(Ledgers { unknown, .. }) => Some(format!(
                     "this command lacks the charter or addition of {unknown} of its ledgers; install those beside the genesis"
                 )),
                 None if matches!(self.scope, Scope::Known) => None,
@@ -170,12 +178,7 @@ impl Inquiry<'_> {
             });
             words.push(word);
         }
-        // A stop is of a name, and a retirement of one key.
-        let is_of_name = matches!(self.leaver, Leaver::Stopping(_));
-        let may_serve = |ledger, word: &Option<Served>| {
-            word.as_ref()
-                .is_none_or(|word| word.known.contains(&ledger) || (is_of_name && word.configured.contains(&ledger)))
-        };
+        let may_serve = |ledger, word: &Option<Ledgers>| word.as_ref().is_none_or(|word| word.known.contains(&ledger));
         doubts.retain(|&(ledger, _)| words.is_empty() || words.iter().any(|word| may_serve(ledger, word)));
         objections.extend(few(doubts.into_iter().map(|(_, doubt)| doubt), "ledgers"));
         Ok(objections)

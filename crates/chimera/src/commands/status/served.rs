@@ -11,25 +11,30 @@ use chimera_types::{Card, LedgerId, Network};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// The ledgers that have or had a process's key, by its disk.
 pub struct Served {
+    /// The ledgers that have or had a process's key, by its disk.
+    pub by_key: Ledgers,
+    /// Those of its config. Amid a rotation, they may still count on its former key.
+    pub configured: Ledgers,
+}
+
+pub struct Ledgers {
     pub known: BTreeSet<LedgerId>,
     /// How many more there are, whose charters the command lacks.
     pub unknown: usize,
-    /// Those of its config. Amid a rotation, they may still count on its former key.
-    pub configured: BTreeSet<LedgerId>,
+}
+
+impl Ledgers {
+    fn among<T: PartialEq>(network: &Network, all: &[T], word_for: impl Fn(LedgerId) -> T) -> Ledgers {
+        let known = BTreeSet::from_iter(network.ledger_ids().filter(|&ledger| all.contains(&word_for(ledger))));
+        Ledgers { unknown: all.len().saturating_sub(known.len()), known }
+    }
 }
 
 impl Served {
-    fn new(network: &Network, count: usize, has: impl Fn(&LedgerId) -> bool) -> Served {
-        let known = BTreeSet::from_iter(network.ledger_ids().filter(has));
-        Served { unknown: count.saturating_sub(known.len()), known, configured: BTreeSet::new() }
-    }
-
     pub fn by_own_api(network: &Network, own: &OwnSeat) -> Served {
-        let configured = own.configured.iter().filter_map(|name| network.ledger_named(name)).collect();
-        let has = |&ledger: &LedgerId| own.ledgers.contains(&network.ledger(ledger).name);
-        Served { configured, ..Served::new(network, own.ledgers.len(), has) }
+        let among = |names| Ledgers::among(network, names, |ledger| network.ledger(ledger).name.clone());
+        Served { by_key: among(&own.ledgers), configured: among(&own.configured) }
     }
 
     /// Calls one key at each of its `seats`, since a process answers only for the ledgers that its config still has.
@@ -37,9 +42,8 @@ impl Served {
         let call = |&(ledger, card): &(LedgerId, &Card)| {
             let read = |from, answer| {
                 let RollCall::Ledgers(tags, configured) = answer else { return None };
-                let tag = |id| LedgerTag::new(network.ledger(id), &from);
-                let configured = network.ledger_ids().filter(|&id| configured.contains(&tag(id))).collect();
-                Some(Served { configured, ..Served::new(network, tags.len(), |&id| tags.contains(&tag(id))) })
+                let among = |tags| Ledgers::among(network, tags, |id| LedgerTag::new(network.ledger(id), &from));
+                Some(Served { by_key: among(&tags), configured: among(&configured) })
             };
             let (base, question) = (network.base_chain(ledger), (None, RollCall::WhichLedgers));
             ask_from_outside((network, base), &[card], question, ANSWER_WAIT_MAX, read)
