@@ -68,7 +68,7 @@ pub use crate::reads::audit::{Audit, reconcile};
 pub use crate::reads::bookings::BookingsPage;
 pub use crate::reads::census::Census;
 pub use crate::reads::feed::{Audience, FeedPage};
-pub use crate::reads::plan::{Plan, has_rival_legs, plan, pooled, short_leg};
+pub use crate::reads::plan::{Plan, first_available, has_rival_legs, plan, pooled, short_leg};
 pub use crate::reads::supply::{CappedPools, Holdings, Listing, Sight, Supply};
 pub use crate::reads::{Counts, Fate, Moment, SearchPage, View};
 pub use crate::records::receipts::Receipts;

@@ -135,7 +135,10 @@ impl Write {
 
     /// Whether it is a new booking that nothing has been done for, nor promised by a `pending`.
     pub(super) fn waits_for_room(&self) -> bool {
-        let is_fresh = self.put_off.is_none() && self.pulling.is_none() && self.ordinary_work().is_some();
+        // One that has only looked elsewhere, and fits, is as good as new.
+        let fits = || self.command.body.bundle().and_then(|own| own.advice.as_ref()).is_some_and(|own| own.may_pull);
+        let has_done_nothing = self.pulling.as_ref().is_none_or(|pulling| pulling.pulls == 0 && fits());
+        let is_fresh = self.put_off.is_none() && has_done_nothing && self.ordinary_work().is_some();
         is_fresh && self.books() && self.reply.is_some()
     }
 

@@ -51,7 +51,12 @@ impl PullTask {
             self.pulling().holdings.clear();
             return None;
         }
-        Some(within.and_then(Result::ok).filter(|within| !within.is_empty()).unwrap_or(planned))
+        if within.as_ref().is_some_and(|within| within.as_ref().is_ok_and(Plan::is_empty)) {
+            // Only an option that passes a cap needs a pull.
+            self.advise(true);
+            return None;
+        }
+        Some(within.and_then(Result::ok).unwrap_or(planned))
     }
 
     pub(super) fn note_forecast(&mut self) {

@@ -157,7 +157,8 @@ impl Pulls {
     fn fits(&self, write: &mut Write, context: &Context) -> bool {
         advise(write, context);
         let Some(bundle) = write.command.body.bundle().filter(|bundle| bundle.advice.is_some()) else { return true };
-        let own = || context.replica.app().own_supply(&write.account(context), bundle);
+        let app = context.replica.app();
+        let own = || app.up_to_first_shared(bundle, app.own_supply(&write.account(context), bundle));
         let spare = || self.promises.spare(context.partition, &bundle.pools, own());
         write.is_foregone(context) || plan(bundle, (&spare(), &Headrooms::default()), &[], 0).is_ok()
     }

@@ -47,6 +47,7 @@ impl PullTask {
     pub(super) fn pull_from_bases(&mut self, promises: &mut Promises, peers: Peers, context: &Context) {
         let (app, account) = (context.replica.app(), &self.write.account(context));
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
+        let own = app.up_to_first_shared(self.bundle(), own);
         let goes_ahead = pullable.len() == context.ledgers().len() && self.may_go_ahead(context);
         let (own, pullable) = (promises.spare(self.home, &self.bundle().pools, own), Vec::from_iter(pullable));
         let planned = plan(self.bundle(), (&own, &Headrooms::default()), &pullable, 0);

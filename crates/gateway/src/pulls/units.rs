@@ -7,7 +7,7 @@
 //! It can't see a source that is closed to the account, or an opened one that the account hasn't used,
 //! so the ledger's validators look at that in its place.
 
-use chimera_inventory::{Headrooms, Listing, Sight, Supply, plan, short_leg};
+use chimera_inventory::{Headrooms, Listing, Sight, Supply, first_available, plan, short_leg};
 use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
@@ -151,9 +151,13 @@ impl PullTask {
         let is_base = |(source, _): &&(PartitionId, Supply)| context.network.ledgers_of(*source).len() == 1;
         let bases = Vec::from_iter(pullable.iter().filter(is_base).cloned());
         let tries_bases = !(self.pulling().is_rebuffed || bases.is_empty() || self.has_rival_legs);
-        let spare = promises.spare(self.home, &self.bundle().pools, own.clone());
-        let from_bases = tries_bases.then(|| plan(self.bundle(), (&spare, &headrooms), &bases, attempt).ok()).flatten();
-        match from_bases.map_or_else(|| plan(self.bundle(), (&own, &headrooms), &pullable, attempt), Ok) {
+        let (home, bundle) = (self.home, &*self.bundle());
+        let from_bases = || {
+            let spare = first_available(bundle, &promises.spare(home, &bundle.pools, own.clone()), &pullable, attempt);
+            plan(bundle, (&spare, &headrooms), &bases, attempt).ok()
+        };
+        let planned = plan(bundle, (&own, &headrooms), &pullable, attempt);
+        match planned.map(|anywhere| tries_bases.then(from_bases).flatten().unwrap_or(anywhere)) {
             Ok(plan) if plan.is_empty() => self.advise(true),
             // Only its own partition judges the rules, before units are pulled in vain.
             Ok(_) if self.fetch_policies(|pool| pool.may_bar, context) => {}

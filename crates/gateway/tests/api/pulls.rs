@@ -154,6 +154,44 @@ fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_clos
 }
 
 #[test]
+fn the_first_option_is_taken_wherever_its_units_lie() {
+    let cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    for (pool, partition) in [("near", SHARED), ("far", "hotel")] {
+        let stock = json!({"op": "stock", "key": pool, "ledger": "hotel", "pool": pool, "units": "0-999", "partition": partition});
+        cluster.commit(HOTEL, &stock);
+    }
+    let got = |key: &str, fallback: &str, seats: usize| {
+        let options = ["room", fallback].map(|pool| json!({"pools": [pool], "count": 1}));
+        let legs =
+            [json!({"ledger": "hotel", "any_of": options}), json!({"ledger": "rail", "pools": ["seat"], "count": 1})];
+        let outcome = cluster.commit(ACCOUNT, &json!({"op": "book", "key": key, "legs": legs[..=seats]}));
+        at(&outcome, "/holds/0/pool")
+    };
+    // A source that is slow counts as out of reach.
+    let mut keys = (0..).map(|number| format!("k{number}"));
+    eventually("a room comes from the base chain", || got(&keys.next().unwrap(), "near", 1) == "room");
+    let away =
+        json!({"op": "stock", "key": "m", "ledger": "hotel", "pool": "room", "units": "1-1", "partition": SHARED});
+    cluster.commit(HOTEL, &away);
+    eventually("one goes there", || got(&keys.next().unwrap(), "far", 0) == "room");
+    assert_eq!([got("near", "near", 1), got("far", "far", 0)], ["near", "far"]);
+}
+
+#[test]
+fn an_earlier_option_beyond_a_cap_is_not_pulled() {
+    let cluster = with_rooms_at_home("0-9", json!({"shared": true, "max_per_account": 1}));
+    let stock =
+        json!({"op": "stock", "key": "n", "ledger": "hotel", "pool": "near", "units": "0-9", "partition": SHARED});
+    cluster.commit(HOTEL, &stock);
+    cluster.commit(ACCOUNT, &room_alone("all of the cap"));
+    let mut trip = bundle("trip");
+    trip["legs"][1] =
+        json!({"ledger": "hotel", "any_of": [{"pools": ["room"], "count": 1}, {"pools": ["near"], "count": 1}]});
+    assert_eq!(at(&cluster.commit(ACCOUNT, &trip), "/holds/1/pool"), "near");
+    assert_eq!(at(&cluster.send(&read_rooms("hotel")), "/free"), json!(Vec::from_iter(1..10)));
+}
+
+#[test]
 fn a_committed_amendment_is_repeated_without_the_units_that_it_once_pulled() {
     let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     let stock = json!({"op": "stock", "key": "suite", "ledger": "hotel", "pool": "suite", "units": "0-0", "partition": "hotel"});

@@ -13,6 +13,7 @@ mod losses;
 pub mod openings;
 pub mod plan;
 mod policy_audit;
+mod preference;
 pub mod supply;
 
 use std::collections::{BTreeMap, BTreeSet};

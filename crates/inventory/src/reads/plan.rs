@@ -10,10 +10,13 @@ use chimera_types::{LedgerId, PartitionId};
 use crate::joint::headroom::Headrooms;
 use crate::joint::rivalry;
 use crate::joint::trial::{self, Chosen};
+use crate::reads::preference::bar_after;
 use crate::reads::supply::Supply;
 
 /// Only this many of the units that are free somewhere for a whole stay are sorted by where their nights are.
 const CONSIDERED_MAX: usize = 1_024;
+/// A source doesn't show why it would refuse a pull. After so many attempts, an option that fits goes before one that needs any.
+const ATTEMPTS_IN_ORDER: usize = 4;
 
 /// The needs for each source and ledger. It is empty if the booking fits as it is.
 pub type Plan = BTreeMap<(PartitionId, LedgerId), Vec<Need>>;
@@ -40,9 +43,39 @@ struct Taking {
 /// if no choice among all these units serves the booking within its `headrooms`, and with `TooComplex` if the search for
 /// one is cut short.
 ///
-/// An option that fits goes before any that needs a pull. Later attempts start with other units, since a source doesn't
-/// show which ones another booking has claimed.
+/// Each leg gets its [first available](first_available) option, if those go together. Later attempts start with other units,
+/// since a source doesn't show which ones another booking has claimed.
 pub fn plan(
+    bundle: &Bundle,
+    (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
+    others: &[(PartitionId, Supply)],
+    attempt: usize,
+) -> Result<Plan, Reason> {
+    let nearest = plan_nearest(bundle, (own, headrooms), others, attempt)?;
+    let first =
+        (bundle.has_alternatives() && !others.is_empty()).then(|| first_available(bundle, own, others, attempt));
+    let in_order =
+        first.filter(|first| first != own).map(|first| plan_nearest(bundle, (&first, headrooms), others, attempt));
+    Ok(in_order.and_then(Result::ok).unwrap_or(nearest))
+}
+
+/// What is `own`, with each leg's options barred after the first that all these units can serve.
+pub fn first_available(
+    bundle: &Bundle,
+    own: &[Option<Units>],
+    others: &[(PartitionId, Supply)],
+    attempt: usize,
+) -> Vec<Option<Units>> {
+    let planner = Planner { bundle, own, others, attempt };
+    let is_available = |at: usize, _| {
+        let taking = |offer: Offer| offer.take(&bundle.choices[at].want, 1 + others.len(), 0);
+        attempt < ATTEMPTS_IN_ORDER && planner.offer(at, &Taken::new()).and_then(taking).is_some()
+    };
+    bar_after(bundle, own.to_vec(), is_available)
+}
+
+/// Like [`plan`], but an option that fits goes before any that needs a pull.
+fn plan_nearest(
     bundle: &Bundle,
     (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
     others: &[(PartitionId, Supply)],

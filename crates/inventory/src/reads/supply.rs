@@ -51,7 +51,7 @@ pub type CappedPools = BTreeMap<LedgerId, Vec<(PoolDigest, u8)>>;
 
 impl Inventory {
     /// For each of a bundle's pools: its side here, if the partition has that ledger, and its number.
-    fn find_pools<'a>(&'a self, bundle: &'a Bundle) -> impl Iterator<Item = Option<(&'a Side, u32)>> {
+    pub(super) fn find_pools<'a>(&'a self, bundle: &'a Bundle) -> impl Iterator<Item = Option<(&'a Side, u32)>> {
         bundle.options().flat_map(|(choice, references)| {
             let side = self.side(choice.ledger).map(|side| &side.state);
             references.iter().map(move |reference| side.map(|side| (side, number_of(&side.pools, reference))))

@@ -322,6 +322,18 @@ fn a_replacement_counts_on_the_units_of_the_held_one_that_it_ends() {
 }
 
 #[test]
+fn an_earlier_option_is_pulled_although_a_later_one_is_in_place() {
+    let mut world = shared_world();
+    world.stock("hotel", "near", "0-9", "air+hotel");
+    let either = |key, count| {
+        by_air(key, json!({"any_of": [{"pools": ["room"], "count": count}, {"pools": ["near"], "count": 1}]}))
+    };
+    let got = |(outcome, pulls): (Outcome, usize)| (outcome.holds[1].pool.clone(), pulls);
+    assert_eq!(got(book(&mut world, either("a", 10))), ("room".into(), 1));
+    assert_eq!(got(book(&mut world, either("b", 1))), ("near".into(), 0));
+}
+
+#[test]
 fn a_replacement_does_not_count_on_its_units_of_a_retired_pool() {
     let mut world = shared_world();
     world.stock("hotel", "old", "0-0", "air+hotel");
