@@ -71,6 +71,12 @@ pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }
 
+pub fn stale_policies() -> OpError {
+    let message =
+        "after a long outage only the ledger's base chain has its closures and rules; ask a node that follows it";
+    OpError::new(ErrorCode::PartitionUnavailable, message)
+}
+
 pub fn account_full() -> OpError {
     let message = "the account is suspended or has used up its room, so the ledgers keep no more of its keys";
     OpError::new(ErrorCode::AccountFull, message)

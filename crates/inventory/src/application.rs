@@ -113,9 +113,10 @@ impl Application for Inventory {
             return [now, idle, deadline].into_iter().flatten().min();
         }
         let now = now.or(lists().next().map(|_| book.summary.time_ms));
-        let welcomes = self.sides.iter().any(|side| side.state.summary.next_newcomer().is_some());
+        let mut summaries = self.sides.iter().map(|side| &side.state.summary);
+        let has_news = summaries.any(|side| side.next_newcomer().is_some() || side.next_to_catch_up().is_some());
         let passing =
-            (welcomes || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
+            (has_news || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
         [self.pruning_due_ms(), now, passing, idle, book.first_deadline_ms()].into_iter().flatten().min()
     }
 

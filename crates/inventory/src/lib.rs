@@ -59,6 +59,7 @@ pub use crate::local::recovery::{Approved, Recovery, Repair};
 pub use crate::local::validators::changed as changed_set;
 pub use crate::policy::claims::PULL_LIFE_MS;
 pub use crate::policy::expiry::LAPSE_WAIT_MS;
+pub use crate::policy::policies::Policy;
 pub use crate::policy::restoring::Page;
 pub use crate::policy::retention::{PREEMPTION_MS, RETENTION_MS};
 pub use crate::policy::rewinds::Tail;

@@ -525,6 +525,10 @@ impl<'de> Deserialize<'de> for Tally {
 }
 
 impl Tally {
+    pub fn of(units: &Units, counts: bool) -> Tally {
+        if counts { Tally::Count(units.len() as u32) } else { Tally::Units(units.iter().collect()) }
+    }
+
     pub fn count(&self) -> usize {
         match self {
             Tally::Units(units) => units.len(),

@@ -7,6 +7,7 @@
 mod budgets;
 mod charters;
 mod older;
+mod outages;
 mod pulls;
 mod recovery;
 mod revocations;

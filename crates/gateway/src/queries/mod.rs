@@ -19,7 +19,7 @@ use self::deadline::Deadline;
 pub use self::delivery::Delivery;
 use self::queue::Queue;
 pub use self::queue::TURN;
-pub use self::read::{Progress, Read, SharedPools, Subject, may_be_of};
+pub use self::read::{Progress, Read, SharedPools, Subject, Untold, may_be_of};
 use crate::errors;
 use crate::reply::{Answer, Reply};
 use crate::view::{Context, ReadView};

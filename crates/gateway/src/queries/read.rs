@@ -18,6 +18,7 @@ use chimera_ops::{
 use chimera_types::{Height, LedgerId, Network, PartitionId};
 
 pub use self::listing::may_be_of;
+pub use self::untold::Untold;
 use super::delivery::Delivery;
 use super::losses::Cited;
 use crate::errors;
@@ -107,8 +108,8 @@ pub enum Progress {
     Forward(PartitionId, Read),
     /// A search has found this page of a ledger's pools, in that state.
     Page(Read, LedgerId, View, Box<Outcome>),
-    /// This is the answer but for the rules, since the partition lacks the pool.
-    Untold(Read, (LedgerId, PoolDigest), Box<Outcome>),
+    /// The base chain must complete the answer.
+    Untold(Read, Box<Untold>),
 }
 
 /// The ledger whose operator reads, if one does.
@@ -350,8 +351,11 @@ impl Read {
         self.return_to_origin(&mut answer, view.network);
         match (answer, self.side) {
             (Answer::Ready(page), Some(ledger)) if page.pools.is_some() => Progress::Page(self, ledger, state, page),
-            (Answer::Ready(answer), _) if let Some(pool) = self.lacking_pool(view) => {
-                Progress::Untold(self, pool, answer)
+            (Answer::Ready(answer), _) if let Some((ledger, pool)) = self.lacking_pool(view) => {
+                Progress::Untold(self, Untold { ledger, pool, stale: None, answer: *answer }.into())
+            }
+            (Answer::Ready(answer), Some(ledger)) if let Some((pool, stale)) = self.stale_pool(state, view) => {
+                Progress::Untold(self, Untold { ledger, pool, stale: Some(stale), answer: *answer }.into())
             }
             (answer, _) => self.conclude(answer, has_failed.then(|| self.account_claim(view)).flatten()),
         }

@@ -197,7 +197,7 @@ async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group
     };
     for (stock, partition) in join_all(looks).await.into_iter().zip(others) {
         match stock {
-            Ok(stock) => _ = findings.stocks.insert(partition, stock),
+            Ok(stock) => _ = findings.stocks.insert(partition, stock.renewed(&findings.stocks[&base])),
             Err(failure) if is_needed(partition) => return Err(failure),
             Err(_) => findings.silent.push(partition),
         }

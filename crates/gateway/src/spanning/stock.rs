@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_inventory::{Moment, PoolView, View};
+use chimera_inventory::{Moment, Policy, PoolView, View};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{AccountStanding, Consistency, Reason, Token, Units};
@@ -21,6 +21,8 @@ pub type Pools = BTreeMap<PoolDigest, String>;
 pub struct Stock {
     /// Only those that the partition knows.
     pub pools: BTreeMap<PoolDigest, PoolView>,
+    /// On a base chain: those pools' policies, for the partitions that have missed some.
+    pub policies: BTreeMap<PoolDigest, Policy>,
     /// The account's units of those that have a cap.
     pub held: BTreeMap<PoolDigest, Units>,
     pub standing: Option<AccountStanding>,
@@ -47,6 +49,16 @@ pub struct Site {
     pub ledger: LedgerId,
     pub partition: PartitionId,
     pub home: PartitionId,
+}
+
+impl Stock {
+    /// Corrects the stale views by what the base chain has shown. A pool that it lacked had no units for sale then.
+    pub fn renewed(mut self, base: &Stock) -> Stock {
+        self.pools.retain(|digest, pool| {
+            !pool.is_stale || base.policies.get(digest).inspect(|policy| pool.put_under(policy)).is_some()
+        });
+        self
+    }
 }
 
 impl Site {
@@ -113,7 +125,9 @@ impl Site {
         let received =
             app.planned_peers(ledger).map(|from| (from, app.channel_in(state, ledger, from).received)).collect();
         let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
+        let policies = pools.keys().filter(|_| view.ledgers().len() == 1);
         Stock {
+            policies: policies.filter_map(|pool| Some((*pool, app.present_policy(ledger, pool)?))).collect(),
             pools,
             holders,
             placed,

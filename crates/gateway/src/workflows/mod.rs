@@ -4,12 +4,12 @@ mod appeal;
 mod arrival;
 mod gate;
 mod search;
+mod stale;
 mod untold;
 
 use chimera_inventory::ColdStorage;
-use chimera_ops::wire::PoolDigest;
-use chimera_ops::{OpError, Outcome};
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_ops::OpError;
+use chimera_types::{Network, PartitionId};
 
 use self::appeal::Appeal;
 use self::arrival::Arrival;
@@ -17,7 +17,7 @@ use self::gate::{Gate, Passage};
 use self::search::{Search, Stage};
 use crate::batcher::{Unanswered, Write};
 use crate::errors;
-use crate::queries::{Progress, Query, Read, Step, Task};
+use crate::queries::{Progress, Query, Read, Step, Task, Untold};
 use crate::reply::{Answer, Reply};
 use crate::shared::Claim;
 use crate::view::ReadView;
@@ -26,8 +26,7 @@ use crate::view::ReadView;
 pub enum Workflow {
     Read(Read),
     Search(Box<Search>),
-    /// The answer to a read of a pool that its partition lacks.
-    Untold((LedgerId, PoolDigest), Box<Outcome>),
+    Untold(Box<Untold>),
     Gate(Box<Gate<Workflow>>),
     Arrival(Box<Arrival>),
     Appeal(Box<Appeal>),
@@ -83,28 +82,25 @@ impl Task for Workflow {
                 Some(Progress::Page(read, ledger, state, page)) => {
                     Search::begin(read, ledger, state, *page, view).map(Into::into)
                 }
-                Some(Progress::Untold(mut read, pool @ (ledger, _), answer)) => {
-                    let next = match read.take_base_read(ledger, view) {
-                        _ if !view.shared.runs(view.network.base_chain(ledger)) => {
-                            return Step::Answer(Answer::Ready(answer));
+                Some(Progress::Untold(mut read, untold)) => {
+                    let next = match read.take_base_read(untold.ledger, view) {
+                        _ if !view.shared.runs(view.network.base_chain(untold.ledger)) => {
+                            return Step::Answer(untold::without_base_chain(*untold).into());
                         }
-                        Some(read) => Workflow::Gate(Gate::new(read, Workflow::Untold(pool, answer))),
-                        None => Workflow::Untold(pool, answer),
+                        Some(read) => Workflow::Gate(Gate::new(read, Workflow::Untold(untold))),
+                        None => Workflow::Untold(untold),
                     };
                     next.step(reply, patient, view)
                 }
             },
-            Workflow::Untold((ledger, _), _) if view.partition != view.network.base_chain(ledger) => {
-                Step::Forward(view.network.base_chain(ledger), self)
+            Workflow::Untold(ref untold) if view.partition != view.network.base_chain(untold.ledger) => {
+                Step::Forward(view.network.base_chain(untold.ledger), self)
             }
             Workflow::Gate(gate) => match gate.step(patient, view) {
                 Passage::Open(next) => next.step(reply, patient, view),
                 Passage::Shut(step) => step.map(Workflow::Gate),
             },
-            Workflow::Untold(pool, mut answer) => {
-                untold::add_rules(&mut answer, pool, view);
-                Step::Answer(Answer::Ready(answer))
-            }
+            Workflow::Untold(untold) => Step::Answer(untold::complete(*untold, view).into()),
             Workflow::Search(search) => search.step(patient, view).map(Into::into),
             Workflow::Arrival(arrival) => arrival.step(view).map(Workflow::Arrival),
             Workflow::Appeal(appeal) => appeal.step().map(Workflow::Appeal),

@@ -7,12 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_inventory::{Counts, View};
+use chimera_inventory::{Counts, Policy, View};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Consistency, Operation, Outcome, Tally};
 use chimera_types::{LedgerId, PartitionId};
 
+use super::stale::StalePage;
 use super::untold;
+use crate::errors;
 use crate::queries::{Read, Step};
 use crate::shared::INTRODUCTION_MAX;
 use crate::view::ReadView;
@@ -36,6 +38,10 @@ pub struct Search {
     lag: Option<Lag>,
     /// Until the base chain has completed the page: the positions of the listed pools that `home` lacks.
     untold: Option<Vec<usize>>,
+    /// Until the base chain has corrected the page, if `home` has missed closures and rules.
+    stale: Option<StalePage>,
+    /// The base chain's for each of the page's pools, for the other partitions that have missed some.
+    policies: Vec<Option<Policy>>,
     /// `home` has a peer that this node doesn't know, so it can't tell what is free elsewhere.
     lacks_peer: bool,
 }
@@ -73,7 +79,11 @@ impl Search {
         }
         let (home, base, app) = (read.home, view.network.base_chain(ledger), view.replica.app());
         let now_ms = view.shared.clocks.now_ms(ledger).unwrap_or(read.begun_ms).max(app.latest_time_ms(ledger));
+        let stale = StalePage::of(&page, &read, (app, state, ledger));
         let untold = match read.op() {
+            _ if stale.is_some() && !view.shared.runs(base) => {
+                return Step::Answer(Outcome::error(None, errors::stale_policies()).into());
+            }
             _ if home == base || !view.shared.runs(base) => None,
             Some(Operation::Search(search)) if search.containing.is_some() => {
                 (page.next.is_none() || read.shared_pools.is_some()).then(Vec::new)
@@ -85,12 +95,26 @@ impl Search {
                 Some(Vec::from_iter(lacking.map(|(at, _)| at))).filter(|lacking| !lacking.is_empty())
             }
         };
+        let untold = untold.or_else(|| stale.as_ref().map(|_| Vec::new()));
         let base_read =
             (untold.is_some() && read.shared_pools.is_none()).then(|| read.take_base_read(ledger, view)).flatten();
         let (unvisited, lacks_peer) = (Vec::from_iter((home != base).then_some(base)), view.lacks_partition_of(ledger));
-        let (channels, free, lag) = Default::default();
-        let mut search =
-            Box::new(Search { read, ledger, home, page, now_ms, unvisited, channels, free, lag, untold, lacks_peer });
+        let (channels, free, lag, policies) = Default::default();
+        let mut search = Box::new(Search {
+            read,
+            ledger,
+            home,
+            page,
+            now_ms,
+            unvisited,
+            channels,
+            free,
+            lag,
+            untold,
+            stale,
+            policies,
+            lacks_peer,
+        });
         if lacks_peer && !search.lacks_pools() {
             return Step::Answer(search.into_page().into());
         }
@@ -110,10 +134,15 @@ impl Search {
 
     pub(super) fn step(mut self: Box<Self>, patient: bool, view: ReadView) -> Step<Stage> {
         let (app, ledger) = (view.replica.app(), self.ledger);
-        if view.replica.has_left() {
+        if view.replica.has_left() && self.stale.is_some() {
+            return Step::Answer(Outcome::error(None, errors::stale_policies()).into());
+        } else if view.replica.has_left() {
             return Step::Answer(self.into_page().into());
         } else if patient && view.shared.due_declaration(ledger, app).is_some() {
             return Step::Wait(Stage::Counting(self));
+        }
+        if let Some(Err(error)) = self.stale.take().map(|stale| stale.correct(&mut self.page, ledger, view)) {
+            return Step::Answer(Outcome::error(None, error).into());
         }
         if let (Some(positions), Some(Operation::Search(search))) = (self.untold.take(), self.read.op()) {
             untold::cite(&mut self.page, ledger, view);
@@ -145,8 +174,13 @@ impl Search {
                 Step::Answer(self.into_page().into())
             }
             None => {
-                let pools =
-                    self.page.pools.iter().flatten().map(|pool| app.read_pool(View::Decided, ledger, &pool.pool));
+                let pools = self.page.pools.iter().flatten().enumerate().map(|(at, counts)| {
+                    let mut pool = app.read_pool(View::Decided, ledger, &counts.pool);
+                    if let Some(Some(policy)) = self.policies.get(at).filter(|_| pool.is_stale) {
+                        pool.put_under(policy);
+                    }
+                    pool
+                });
                 // The page's own partition lacks the rules of a pool that it has never had.
                 let free = pools
                     .map(|pool| if pool.rules.bar_all_sales(self.now_ms) { 0 } else { pool.free.len() as u32 })
@@ -203,6 +237,9 @@ impl Search {
                 false => _ = self.free.insert(view.network.partition_name(peer).into(), vec![0; pools.len()]),
             }
         }
+        let counted = pools.iter().take_while(|_| !self.unvisited.is_empty());
+        self.policies =
+            counted.map(|pool| view.replica.app().present_policy(self.ledger, &PoolDigest::of(&pool.pool))).collect();
     }
 
     fn go_on(mut self: Box<Self>) -> Step<Stage> {

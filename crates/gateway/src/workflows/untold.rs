@@ -8,7 +8,9 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{CursorScope, Outcome, PoolCounts, Search};
 use chimera_types::LedgerId;
 
-use crate::queries::SharedPools;
+use super::stale;
+use crate::errors;
+use crate::queries::{SharedPools, Untold};
 use crate::view::ReadView;
 
 /// A search with `containing` goes through its partition's pools by number, and then through the base chain's. From then on
@@ -59,12 +61,26 @@ pub fn fill(
 }
 
 /// At the base chain, for `read_pool`.
-pub fn add_rules(answer: &mut Outcome, (ledger, pool): (LedgerId, PoolDigest), view: ReadView) {
-    if !view.replica.has_left() {
+pub fn complete(mut untold: Untold, view: ReadView) -> Outcome {
+    if view.replica.has_left() {
+        return without_base_chain(untold);
+    }
+    let Untold { ledger, pool, ref mut answer, .. } = untold;
+    if let Some(mut own) = untold.stale {
+        match stale::renew(&mut own, (ledger, &pool), view) {
+            Ok(()) => stale::show(own, answer),
+            Err(error) => return Outcome::error(None, error),
+        }
+    } else {
         let rules = view.replica.app().read_pool_by_digest(View::Decided, ledger, &pool).rules;
         answer.rules = rules.shared.then_some(rules);
-        cite(answer, ledger, view);
     }
+    cite(answer, ledger, view);
+    untold.answer
+}
+
+pub fn without_base_chain(untold: Untold) -> Outcome {
+    if untold.stale.is_some() { Outcome::error(None, errors::stale_policies()) } else { untold.answer }
 }
 
 /// Has an answer's token cover what it takes from the base chain.

@@ -6,6 +6,7 @@ mod cluster;
 mod floods;
 mod hearsay;
 mod lagging;
+mod long_outages;
 mod memory;
 mod operations;
 mod outages;

@@ -25,6 +25,7 @@ use crate::channels::heads::ChannelHead;
 use crate::channels::introduction::Introduction;
 use crate::policy::authority::Account;
 use crate::policy::claims::Claim;
+use crate::policy::hush::Ticket;
 use crate::policy::policies::Policy;
 use crate::policy::quotas::{News, Round};
 use crate::policy::sealed::Sealed;
@@ -100,6 +101,13 @@ pub enum Item {
     Left(bool),
     /// Follows the withdrawal of units whose booking a recovery couldn't restore. The base chain closes them.
     Overruled(Lot),
+    /// Asks the base chain to [hold back](crate::state::hush) the news of pools, and to serve no pulls to the sender.
+    /// The base chain echoes it.
+    Hush,
+    /// Takes that back, and asks for what was missed.
+    CatchUp(Ticket),
+    /// Follows all that was missed.
+    CaughtUp(Ticket),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -120,6 +128,7 @@ impl Item {
             Item::Account(name, account) => name.len() <= KEY_BYTES_MAX && account.identities.len() <= IDENTITIES_MAX,
             Item::Operators(identities) => identities.len() <= IDENTITIES_MAX,
             Item::Rules(_) | Item::Fence(_) | Item::EndOfNews(_) | Item::Left(_) => true,
+            Item::Hush | Item::CatchUp(_) | Item::CaughtUp(_) => true,
             // Half of the counts are left, so that none can overflow.
             Item::EndOfMove(_, count) => *count <= u64::MAX / 2,
             Item::Onward(_, lot, claims) => {

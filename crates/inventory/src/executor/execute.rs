@@ -176,7 +176,10 @@ impl Inventory {
             }
             market.find_owners();
             market.end_suspensions();
-            self.sides.iter_mut().for_each(|side| side.state.end_quiet());
+            for Track { state: side, .. } in &mut self.sides {
+                side.end_quiet();
+                side.ask_for_missed_news(draft);
+            }
         }
         let mut footprint = Footprint::default();
         if parts.len() < self.sides.len()
@@ -192,7 +195,10 @@ impl Inventory {
         if parts.len() < self.sides.len() && rules.finds_owners_in_steps() {
             self.sides[parts[0].slot].state.find_owners_alone(&mut self.book, parts[0].slot)?;
         }
-        parts.iter().for_each(|part| self.sides[part.slot].state.go_on_welcoming());
+        for part in parts {
+            self.sides[part.slot].state.go_on_welcoming();
+            self.sides[part.slot].state.go_on_catching_up();
+        }
         let lacks_overlap = trades && validators::lacks_overlap(self.sides.iter().map(|side| &*side.state.summary.set));
         let bytes = entries.iter().map(Entry::size).sum();
         let leaves = Leaves::new(rules, self.config.keep_receipts, entries.len(), bytes);
@@ -237,6 +243,7 @@ impl Inventory {
         let has_settled = track.state.summary.settled != track.start().summary.settled;
         let side = &mut track.state;
         side.summary.outage.count_block(run.bytes + run.work + run.growth);
+        side.summary.outage.count_policies(side.summary.v2.policies.copied_bytes(), run.rules);
         if side.summary.outage.is_long(self.config.quota_bytes)
             && side.summary.restoring.is_none()
             && let Some(book) = self.book.mark(&side.summary.book)
@@ -244,6 +251,7 @@ impl Inventory {
             side.summary
                 .outage
                 .note_age(run.draft.time_ms.saturating_sub(book.summary.time_ms), self.config.quota_bytes);
+            side.hush();
             let before = side.extent();
             side.summary.solo_work +=
                 side.send_shared_units_home(has_settled, (&book.summary, run.place.parts[0].slot));

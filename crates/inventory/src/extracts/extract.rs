@@ -19,6 +19,7 @@ use crate::channels::ChannelStatus;
 use crate::extracts::sparse::Sparse;
 use crate::policy::authority::Authority;
 use crate::policy::holders::HolderNews;
+use crate::policy::hush::Hearing;
 use crate::policy::openings::SidesNews;
 use crate::policy::policies::Policy;
 use crate::policy::recount::Recount;
@@ -54,6 +55,8 @@ pub struct Public {
 
 /// No [`Sequel`] has this tag. Only a block that ends a retelling has it, with each side's flag, before its sequel.
 const RETOLD_TAG: u8 = 4;
+/// Nor this. A block with a stale side has it after that, with each side's [`Hearing`].
+const HEARING_TAG: u8 = 16;
 
 impl BorshSerialize for Public {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -69,6 +72,9 @@ impl BorshSerialize for Public {
         }
         if self.sides.iter().any(|side| side.is_retold) {
             (RETOLD_TAG, Vec::from_iter(self.sides.iter().map(|side| side.is_retold))).serialize(writer)?;
+        }
+        if self.sides.iter().any(|side| side.hearing != Hearing::Current) {
+            (HEARING_TAG, Vec::from_iter(self.sides.iter().map(|side| side.hearing))).serialize(writer)?;
         }
         self.sequel.serialize(writer)
     }
@@ -88,6 +94,11 @@ impl BorshDeserialize for Public {
         if tag == [RETOLD_TAG] {
             let flags = Vec::<bool>::deserialize_reader(reader)?;
             sides.iter_mut().zip(flags).for_each(|(side, flag)| side.is_retold = flag);
+            tag = [u8::deserialize_reader(reader)?];
+        }
+        if tag == [HEARING_TAG] {
+            let all = Vec::<Hearing>::deserialize_reader(reader)?;
+            sides.iter_mut().zip(all).for_each(|(side, hearing)| side.hearing = hearing);
             tag = [u8::deserialize_reader(reader)?];
         }
         Ok(Public { rules, sides, book, heads, sequel: Sequel::deserialize_reader(&mut tag.chain(reader))? })
@@ -135,6 +146,8 @@ pub struct SideNews {
     /// Whether the base chain's retelling after a recovery ends with this block.
     #[borsh(skip)]
     pub is_retold: bool,
+    #[borsh(skip)]
+    pub hearing: Hearing,
     /// It follows the book's news, from rules 4 on.
     #[borsh(skip)]
     pub star: StarNews,

@@ -212,6 +212,7 @@ impl Side {
                 first_set: (old.set.id.is_unknown() && !new.set.id.is_unknown()).then(|| new.set.clone()),
                 has_left: new.has_left,
             },
+            hearing: new.hearing,
             is_retold: awaits_retelling(&old.rewinds) && !awaits_retelling(&new.rewinds),
         }
     }

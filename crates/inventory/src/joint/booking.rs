@@ -32,6 +32,7 @@ impl Market<'_> {
         let Scratch { numbers, probes, operations, meter, .. } = scratch;
         let (mut numbers, mut answer, rules) = (&numbers[..], Answer::default(), self.book.summary.rules);
         let (mut work, is_restoring) = (self.work(), self.is_restoring());
+        let is_stale = self.sides.iter().any(|side| side.state.summary.is_stale());
         for ((command, &probe), &operation) in commands.iter().zip(&*probes).zip(&*operations) {
             let Command { key, body } = command;
             let pools = body.bundle().map_or(0, |bundle| bundle.pools.len());
@@ -40,6 +41,7 @@ impl Market<'_> {
             let answered = match rules.meters_work() && meter.puts_off() {
                 true => Err(Reason::Busy),
                 false if is_restoring => Err(Reason::Busy),
+                false if is_stale && depends_on_policies(body) => Err(Reason::Busy),
                 false if self.has_lapsed_holds() && self.touches_lapsed_hold(permissions.account, body, own) => {
                     Err(Reason::Busy)
                 }
@@ -400,4 +402,9 @@ impl Market<'_> {
         self.book.records.prefetch_named(&probes[commands.len()..]);
         Body::digest_each(commands.iter().map(|command| &command.body), bytes, operations);
     }
+}
+
+/// The others go by the terms that their booking was given.
+fn depends_on_policies(body: &Body) -> bool {
+    body.bundle().is_some_and(|bundle| !bundle.gives_up) || matches!(body, Body::Extend(_) | Body::Amend(_))
 }

@@ -222,6 +222,7 @@ impl Side {
         }
         let items = import.transfers.iter().skip(known).flatten();
         self.pools.expect(items.filter_map(|item| if let Item::Units(lot) = item { Some(&lot.pool) } else { None }));
+        let can_hush = self.partition == self.base && rules.hushes_solo_sides();
         let (mut twins, mut was_pulled) = (0, false);
         for mut item in import.transfers.into_iter().skip(known).flatten() {
             if rules.refuses_weak_keys() {
@@ -237,6 +238,8 @@ impl Side {
             match item {
                 Item::Rules(GREETING) => self.forget_wishes_of(source),
                 Item::Rules(NO_PULLS) if !from_base => self.heed_wish_for_no_pulls(source),
+                Item::Hush if can_hush => self.on_hush(source),
+                Item::CatchUp(ticket) if can_hush => self.on_catch_up(source, ticket),
                 Item::Fence(fence) => self.on_fence(source, fence),
                 Item::EndOfMove(peer, count) => self.on_end_of_move(source, peer, count),
                 Item::EndOfNews(plan) => self.on_end_of_news(source, plan),

@@ -82,6 +82,8 @@ impl Local<'_> {
         } as u64;
         summary.v2.pulls.age(now_ms);
         let wants_units = matches!(pull.ask, Ask::Units(_));
+        let wants_pools =
+            matches!(&pull.ask, Ask::Pools(pools) if !pools.is_empty()) && summary.rules.hushes_solo_sides();
         // Quota goes by way of the base chain.
         let base = self.network.base_chain(pull.ledger);
         let first_hop = if wants_units || self.partition == base { self.side.first_stop(pull.to) } else { base };
@@ -103,7 +105,10 @@ impl Local<'_> {
             (is_suspended, Reason::AccountSuspended),
             (most > 0 && !summary.v2.pulls.can_afford(puller, most, now_ms), Reason::AccountLimit),
             (first_hop != self.partition && !summary.serves_pulls_to(first_hop), Reason::Busy),
-            (wants_units && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to), Reason::Busy),
+            (
+                (wants_units || wants_pools) && summary.v2.quotas.counts.without_pulls.contains_key(&pull.to),
+                Reason::Busy,
+            ),
         ];
         first_refusal(refusals)?;
         match &pull.ask {

@@ -125,6 +125,7 @@ impl Side {
         let untold = retold.map(|channel| (base, channel.head.received));
         self.save_undelivered_orders(&repair.amends);
         self.renumber_channels(repair);
+        self.renew_hush();
         self.amend(&repair.amends)?;
         let orders = self.summary.v2.orders.count();
         self.summary.restoring = repair.amends.first_page.map(|page| Restoring::new(recovery.plan, page, orders));

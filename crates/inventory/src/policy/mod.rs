@@ -12,6 +12,7 @@ pub mod expiry;
 pub mod fences;
 pub mod heard;
 pub mod holders;
+pub mod hush;
 pub mod last_terms;
 pub mod later_closures;
 pub mod mending;

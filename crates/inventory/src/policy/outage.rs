@@ -1,6 +1,6 @@
 //! How much a side's solo blocks have used of its ledger's quota, and which pools have yet to go home.
 
-use chimera_types::PartitionId;
+use chimera_types::{PartitionId, Rules};
 
 use crate::storage::Tree;
 
@@ -15,6 +15,8 @@ const QUIET_DIVISOR: u64 = 10;
 pub struct Outage {
     /// Replicas differ in what they hold. This is an estimate that they all share.
     bytes: u64,
+    /// What blocks of older rules have left out of that.
+    uncounted: u64,
     /// The pools below this number have been sent home, but for those that have changed since.
     pub next_pool: u32,
     pub changed: Tree<u32, ()>,
@@ -33,6 +35,13 @@ pub struct Outage {
 impl Outage {
     pub fn count_block(&mut self, bytes: u64) {
         self.bytes += BLOCK_BYTES + bytes;
+    }
+
+    pub fn count_policies(&mut self, copied_bytes: u64, rules: Rules) {
+        self.uncounted += copied_bytes;
+        if rules.hushes_solo_sides() {
+            self.bytes += std::mem::take(&mut self.uncounted);
+        }
     }
 
     /// In a long outage. Accounts cause recalls, and each takes a block. From seven sixteenths of the quota on those must be rare.

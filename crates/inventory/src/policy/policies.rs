@@ -3,7 +3,8 @@
 //! A closed unit stays among the pool's free ones, so moves, cancellations and merges need not know of closures. Only
 //! bookings and reads look here, and they don't while no pool has a policy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::Arc;
 
 use borsh::io::{self, Read, Write};
@@ -17,9 +18,27 @@ use rpds::HashTrieMapSync;
 use crate::pools::unit_set::LISTED_RUNS_MAX;
 use crate::pools::work::RUNS_PER_WORK;
 
-/// About what a pool's policy takes besides its runs, and what changing one copies.
+/// About what a pool's policy takes besides its runs, and what a full node of their trie does.
 const POLICY_BYTES: u64 = 192;
-const CHANGE_BYTES: u64 = 1_024;
+const NODE_BYTES: u64 = 600;
+/// Each level of the trie takes so many bits of a hash, from the lowest on.
+const LEVEL_BITS: u32 = 6;
+const LEVELS: u32 = 4;
+
+/// Puts neighbouring pools in the same nodes. They mostly change together, and a block then copies few.
+#[derive(Default)]
+struct ByNeighbourhood(u32);
+
+impl Hasher for ByNeighbourhood {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = u32::from_ne_bytes(bytes.try_into().expect("a key is a pool's number"));
+    }
+
+    fn finish(&self) -> u64 {
+        let digits = (0..LEVELS).map(|level| (self.0 >> (level * LEVEL_BITS)) % (1 << LEVEL_BITS));
+        digits.fold(self.0 >> (LEVELS * LEVEL_BITS), |hash, digit| (hash << LEVEL_BITS) | digit).into()
+    }
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
@@ -31,7 +50,7 @@ pub struct Policy {
 /// One side's policies, by pool. Every block keeps a copy, so the copies share their nodes.
 #[derive(Clone, Default)]
 pub struct Policies {
-    by_pool: HashTrieMapSync<u32, Policy>,
+    by_pool: HashTrieMapSync<u32, Policy, BuildHasherDefault<ByNeighbourhood>>,
     pub bytes: u64,
     /// How many have a cap for each account.
     caps: usize,
@@ -39,6 +58,8 @@ pub struct Policies {
     shared: usize,
     /// The pools whose policies this block has set.
     changed: Arc<Vec<u32>>,
+    /// The bytes of the policies that it has replaced, which its parent keeps.
+    replaced: u64,
 }
 
 impl Policy {
@@ -122,7 +143,8 @@ impl Policies {
         if self.get(pool).map_or(policy == Policy::default(), |old| *old == policy) {
             return;
         }
-        self.bytes -= self.get(pool).map_or(0, Policy::bytes);
+        let replaced = self.get(pool).map_or(0, Policy::bytes);
+        (self.bytes, self.replaced) = (self.bytes - replaced, self.replaced + replaced);
         self.caps = self.caps + policy.caps() - self.get(pool).map_or(0, Policy::caps);
         self.shared += usize::from(policy.rules.shared);
         self.shared -= usize::from(self.get(pool).is_some_and(|old| old.rules.shared));
@@ -137,13 +159,13 @@ impl Policies {
 
     /// What this block has set, in order of pool.
     pub fn changes(&self) -> Vec<(u32, Policy)> {
-        let pools = std::collections::BTreeSet::from_iter(self.changed.iter().copied());
+        let pools = BTreeSet::from_iter(self.changed.iter().copied());
         pools.into_iter().map(|pool| (pool, self.get_or_default(pool))).collect()
     }
 
     pub fn begin_block(&mut self) {
         if !self.changed.is_empty() {
-            self.changed = Arc::default();
+            (self.changed, self.replaced) = Default::default();
         }
     }
 
@@ -160,10 +182,12 @@ impl Policies {
         self.shared > 0
     }
 
-    /// What this block's copy doesn't share with its parent's.
+    /// What this block's copy adds to its parent's, besides the growth of [`Policies::bytes`]. All replicas agree on it.
     pub fn copied_bytes(&self) -> u64 {
-        // Many changes in one block share the nodes that they copy.
-        (self.changed.len() as u64 * CHANGE_BYTES).min(CHANGE_BYTES + self.bytes)
+        let nodes_at = |level| BTreeSet::from_iter(self.changed.iter().map(|pool| pool >> (level * LEVEL_BITS))).len();
+        let nodes: usize = (1..=LEVELS).map(nodes_at).sum();
+        // A trie of few policies has no full nodes.
+        self.replaced + (nodes as u64 * NODE_BYTES).min(NODE_BYTES + self.bytes)
     }
 }
 

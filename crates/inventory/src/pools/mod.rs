@@ -51,6 +51,8 @@ pub struct PoolView {
     pub closed: Units,
     pub rules: PoolRules,
     pub retired: bool,
+    /// The side may have missed changes of the closures and rules, so only those of the base chain count.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -30,6 +30,7 @@ pub struct Census {
     openings: Openings,
     pub(super) time_ms: u64,
     pub(super) heard: Heard,
+    pub(super) is_stale: bool,
     pub(super) mending: Mending,
     pub(super) introduction: Introduction,
     pub(super) approved: Option<(PartitionId, Hash)>,
@@ -56,6 +57,8 @@ pub(super) struct Holding {
     pub doubtful: Units,
     /// On a base chain, the partitions that it tells of the pool.
     pub holders: Vec<PartitionId>,
+    /// Those of them from which it has [held back](crate::state::hush) a change.
+    pub unaware: Vec<PartitionId>,
     pub policy: Policy,
     pub retired: bool,
 }
@@ -163,7 +166,11 @@ impl Inventory {
                     records.iter().filter_map(|all| all.get(&pool)).fold(Units::default(), |all, more| all.union(more));
                 let policy = side.summary.v2.policies.get_or_default(pool);
                 let holders = if side.partition == side.base { side.holders(pool) } else { Vec::new() };
-                (side.pools.name_text(pool), Holding { removable, bound, issued, doubtful, holders, policy, retired })
+                let unaware = side.summary.held_back.unaware_of(pool).collect();
+                (
+                    side.pools.name_text(pool),
+                    Holding { removable, bound, issued, doubtful, holders, unaware, policy, retired },
+                )
             };
             Census {
                 set: if side.summary.set.id.is_unknown() { sets.first(ledger) } else { &side.summary.set }.clone(),
@@ -172,6 +179,7 @@ impl Inventory {
                 openings: side.summary.openings.clone(),
                 time_ms,
                 heard: side.summary.heard,
+                is_stale: side.summary.is_stale(),
                 mending: side.summary.mending.clone(),
                 authority: side.summary.authority.clone(),
                 newest_round: side.summary.v2.quotas.newest_round,

@@ -214,11 +214,22 @@ impl Inventory {
             unknown.runs().iter().for_each(|&run| view.pending.insert(run));
             (view.free, view.booked) = (view.free.without(&unknown), view.booked.without(&unknown));
         }
-        if let Some(Policy { closed, rules }) = mark.summary.v2.policies.get(pool) {
-            (view.closed, view.free, view.rules) =
-                (view.free.intersection(closed), view.free.without(closed), rules.clone());
-        }
-        view
+        mark.summary.v2.policies.get(pool).inspect(|policy| view.put_under(policy));
+        PoolView { is_stale: mark.summary.is_stale() && !view.retired, ..view }
+    }
+
+    /// Whether the views of the side's pools may be [stale](PoolView::is_stale).
+    pub fn is_stale(&self, view: View, ledger: LedgerId) -> bool {
+        self.side(ledger).is_some_and(|side| self.mark(view, side).summary.is_stale())
+    }
+
+    /// On a base chain: what a stale view of this pool must be put under, if the pool is known.
+    pub fn present_policy(&self, ledger: LedgerId, digest: &PoolDigest) -> Option<Policy> {
+        let (side, pool) = (self.side(ledger)?, self.pool_number(ledger, digest)?);
+        let policy = side.decided().summary.v2.policies.get_or_default(pool);
+        // A retirement erases the closures.
+        let is_retired = self.read_pool_by_digest(View::Decided, ledger, digest).retired;
+        Some(if is_retired { Policy { closed: Units::every(), ..policy } } else { policy })
     }
 
     fn overdue_units(&self, at: Moment, ledger: LedgerId, pool: u32) -> Option<Units> {
@@ -291,6 +302,16 @@ impl Inventory {
         }
         let matching = self.catalogs[slot].with_prefix(pools, mark.pools.count, prefix.as_bytes(), cursor.as_bytes());
         page(matching.filter(|&number| *pools.name(number) != *cursor.as_bytes()).map(found), limit)
+    }
+}
+
+impl PoolView {
+    /// Tells the free units from the closed ones by this policy, and shows its rules.
+    pub fn put_under(&mut self, Policy { closed, rules }: &Policy) {
+        let unbooked =
+            if self.closed.is_empty() { std::mem::take(&mut self.free) } else { self.free.union(&self.closed) };
+        (self.free, self.closed) = (unbooked.without(closed), unbooked.intersection(closed));
+        (self.rules, self.is_stale) = (rules.clone(), false);
     }
 }
 

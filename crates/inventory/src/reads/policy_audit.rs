@@ -70,7 +70,16 @@ impl<'a> PolicyAudit<'a> {
                 || own.pools.get(name).is_none_or(|pool| pool.holders.contains(&side.introduction.peer()))
                 || side.mending.plan.is_none()
         };
-        let knowing = || self.ahead.iter().filter(was_told).filter_map(|side| Some((side.heard, side.policy(name)?)));
+        let is_aware = |side: &&&Census| {
+            !side.is_stale || own.pools.get(name).is_none_or(|pool| !pool.unaware.contains(&side.introduction.peer()))
+        };
+        let knowing = || {
+            self.ahead
+                .iter()
+                .filter(was_told)
+                .filter(is_aware)
+                .filter_map(|side| Some((side.heard, side.policy(name)?)))
+        };
         let is_outdated = |own: Heard| knowing().any(|(other, _)| own.is_surely_before(other));
         let mut later = knowing().filter(|&(heard, _)| !is_outdated(heard)).map(|(_, policy)| policy);
         let policy = later.next().unwrap_or(&remembered);

@@ -59,7 +59,8 @@ impl Side {
             Item::Left(has_left) if self.partition != self.base && self.summary.rules.opens_sides() => {
                 (self.summary.has_left, self.summary.next_to_leave) = (has_left, has_left.then_some(0));
             }
-            Item::Left(_) => {}
+            Item::Left(_) | Item::Hush | Item::CatchUp(_) => {}
+            Item::CaughtUp(ticket) => self.on_caught_up(ticket),
             Item::Overruled(lot) => self.close_overruled(lot),
             Item::Kept(lot) => self.learn_of(&lot),
             Item::Restated(name, policy) => self.restate(&name, policy),

@@ -22,6 +22,7 @@ impl Side {
         match item {
             // The base chain has passed all of those on, and may have reopened the units since.
             Item::Withheld(..) => !mending.is_over(),
+            Item::Restated(name, _) if self.knows_better_than(source, name) => false,
             Item::Retire(_) | Item::Restated(..) if mending.retelling.is_some() && mending.awaits(source) => true,
             _ => !(item.is_policy() && self.summary.rules.distrusts_retired_sets()),
         }

@@ -8,6 +8,7 @@ pub mod handovers;
 pub mod heads;
 pub mod holders;
 pub mod holds;
+pub mod hush;
 pub mod items;
 pub mod mending;
 pub mod mirrored;

@@ -6,9 +6,9 @@ use crate::channels::{Item, NO_PULLS};
 use crate::state::side::Side;
 
 impl Side {
-    /// Answers units that were pulled from `source`. No booking could use them before the merge.
+    /// Answers units that were pulled from `source`. No booking could use them before the merge. A hush has said so already.
     pub fn discourage_pulls(&mut self, source: PartitionId) {
-        if self.summary.outage.wants_no_pulls && !self.relays_to(source) {
+        if self.summary.outage.wants_no_pulls && !self.summary.is_stale() && !self.relays_to(source) {
             self.send(source, &Item::Rules(NO_PULLS));
             self.summary.outage.discouraged.insert_mut(source, ());
             self.summary.v2.pulls.urgent_sends += 1;

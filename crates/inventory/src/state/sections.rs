@@ -28,6 +28,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "cap_counts" => v2.quotas.counts,
     "doubtful_units" => doubtful_units,
     "heard" => heard,
+    "held_back" => held_back,
     "kept_pages" => kept_pages,
     "last_terms" => last_terms,
     "later_closures" => later_closures,
@@ -50,6 +51,7 @@ pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
     "has_left" => has_left,
+    "hearing" => hearing,
     "holders" => holders,
     "pauses" => pauses,
     "rewinds" => rewinds,

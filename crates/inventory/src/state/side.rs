@@ -19,6 +19,7 @@ use crate::policy::expiry::Lapses;
 use crate::policy::fences::Fences;
 use crate::policy::heard::Heard;
 use crate::policy::holders::Holders;
+use crate::policy::hush::{Hearing, HeldBack};
 use crate::policy::last_terms::LastTerms;
 use crate::policy::later_closures::LaterClosures;
 use crate::policy::mending::Mending;
@@ -111,6 +112,9 @@ pub struct SideSummary {
     pub frozen_at: Height,
     pub lapses: Lapses,
     pub outage: Outage,
+    /// See [`crate::state::hush`] for these two.
+    pub hearing: Hearing,
+    pub held_back: HeldBack,
     pub pulled: Pulled,
     /// See [`crate::state::partners`].
     pub has_left: bool,
@@ -220,6 +224,8 @@ impl Side {
             frozen_at: 0,
             lapses: Lapses::default(),
             outage: Outage::default(),
+            hearing: Hearing::default(),
+            held_back: HeldBack::default(),
             pulled: Pulled::default(),
             has_left: false,
             next_to_leave: None,

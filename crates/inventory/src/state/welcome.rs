@@ -62,8 +62,9 @@ impl Side {
         }
     }
 
-    /// Sends a pool's policy to a partition that is being welcomed, unless it has been told of that pool.
+    /// Sends a pool's policy to a partition that has missed a change of it, or is being welcomed and has yet to hear of it.
     pub fn tell_ahead(&mut self, peer: PartitionId, pool: u32) {
+        self.tell_missed(peer, pool);
         if self.summary.newcomers.get(&peer).is_some_and(|&next| next <= pool) {
             self.send_all(&[peer], self.policy_items(pool));
         }

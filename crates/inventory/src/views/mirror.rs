@@ -57,7 +57,7 @@ impl Side {
         summary.v2.orders = Orders::counted(news.orders.0);
         news.star.siblings.into_iter().for_each(|(peer, sibling)| *summary.siblings.get_mut(peer) = sibling);
         summary.holders.mirror(news.star.holders);
-        summary.has_left = news.star.has_left;
+        (summary.has_left, summary.hearing) = (news.star.has_left, news.hearing);
         if news.is_retold {
             end_retelling(&mut summary.rewinds);
         }

@@ -26,6 +26,7 @@ mod full_evidence;
 mod harness;
 mod holds;
 mod homing;
+mod hushing;
 mod introducing;
 mod keeping;
 mod keys;

@@ -39,17 +39,15 @@ impl Read {
     fn show(&self, state: View, at: Moment, source: Source, is_plain: bool, view: ReadView) -> (Answer, bool) {
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
-                let PoolView { free, booked, pending, closed, rules, .. } =
+                let PoolView { free, booked, pending, closed, rules, is_stale, .. } =
                     view.replica.app().read_pool_by_digest(at, ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
                 let is_known = || units.iter().any(|units| !units.is_empty()) || self.lacking_pool(view).is_none();
-                if *counts && closed.is_empty() && rules.is_none() && is_plain && is_known() {
+                if *counts && closed.is_empty() && rules.is_none() && is_plain && !is_stale && is_known() {
                     return (Answer::Counts(units.map(|units| units.len() as u32), source), awaits_verdict);
                 }
-                let tally = |units: Units| {
-                    if *counts { Tally::Count(units.len() as u32) } else { Tally::Units(units.iter().collect()) }
-                };
+                let tally = |units: Units| Tally::of(&units, *counts);
                 let [free, booked, pending] = units.map(tally).map(Some);
                 let closed = (!closed.is_empty()).then(|| tally(closed));
                 (

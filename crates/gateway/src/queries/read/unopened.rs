@@ -14,7 +14,7 @@ use chimera_ops::{
 };
 use chimera_types::{LedgerId, Network, PartitionId};
 
-use super::{Progress, Read, Subject};
+use super::{Progress, Read, Subject, Untold};
 use crate::errors;
 use crate::reply::{Answer, Source};
 use crate::shared::{Known, Shared};
@@ -99,7 +99,7 @@ impl Read {
             }
             _ if self.lacks_contact => Progress::Answer(Answer::error(None, errors::behind())),
             (Ok(answer), &Subject::Pool { digest, .. }, Some(ledger)) => {
-                Progress::Untold(self, (ledger, digest), answer.into())
+                Progress::Untold(self, Untold { ledger, pool: digest, stale: None, answer }.into())
             }
             (Ok(page), Subject::Other(_), Some(ledger)) => Progress::Page(self, ledger, View::Decided, page.into()),
             (Ok(answer), ..) => {
