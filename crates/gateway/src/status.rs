@@ -74,6 +74,18 @@ impl Status {
         named.filter(|partition| !seen.contains(partition)).chain(hidden).collect()
     }
 
+    /// The partitions that don't admit this gateway's key.
+    pub fn refusing_partitions(&self) -> BTreeSet<&String> {
+        let refusals = self.troubles.iter().filter(|trouble| trouble.kind == TroubleKind::NotAdmitted);
+        refusals.filter_map(|trouble| trouble.partition.as_ref()).collect()
+    }
+
+    /// Those that are solo now. A partition that refuses a gateway doesn't tell it of a merge.
+    pub fn solo_partitions(&self) -> BTreeSet<&String> {
+        let solo = self.partitions.iter().filter(|one| one.mode == Mode::Solo).map(|one| &one.name);
+        &BTreeSet::from_iter(solo) - &self.refusing_partitions()
+    }
+
     pub fn sees_all_of(&self, network: &Network, ledger: LedgerId) -> bool {
         self.unseen_partitions(network, ledger).is_empty()
     }

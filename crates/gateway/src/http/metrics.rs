@@ -15,7 +15,7 @@ use prometheus_client::registry::Registry;
 
 use crate::reply::{Certified, Class};
 use crate::shared::Shared;
-use crate::status::{self, Mode, PartitionStatus, TroubleKind};
+use crate::status::{self, PartitionStatus, TroubleKind};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
 const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
@@ -113,7 +113,8 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
     for partition in status.partitions.iter().filter(|one| one.height > 0 || label(&one.name) != OPENED_LABEL) {
         groups.entry(label(&partition.name)).or_default().push(partition);
     }
-    let is_solo = |one: &&&PartitionStatus| one.mode == Mode::Solo;
+    let solo_partitions = status.solo_partitions();
+    let is_solo = |one: &&&PartitionStatus| solo_partitions.contains(&one.name);
     for (&name, group) in &groups {
         let (is_opened, name) = (name == OPENED_LABEL, ("partition", name));
         ready(&[name], group.iter().all(|one| one.ready).into());

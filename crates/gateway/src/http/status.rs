@@ -362,8 +362,7 @@ fn warnings(status: &Status) -> Vec<String> {
     let validators = status.ledgers.iter().flat_map(|ledger| &ledger.validators);
     let reasons = validators.filter_map(|v| Some((&v.name, v.absence.filter(|&why| why != Absence::Silent)?)));
     warnings.extend(BTreeSet::from_iter(reasons).into_iter().map(|(name, why)| format!("{name} {}", why.words())));
-    let refused = status.troubles.iter().filter(|trouble| trouble.kind == TroubleKind::NotAdmitted);
-    let refused = BTreeSet::from_iter(refused.filter_map(|trouble| trouble.partition.as_ref()));
+    let (refused, solo) = (status.refusing_partitions(), status.solo_partitions());
     let mut warn = |words: &dyn Fn(&PartitionStatus) -> Option<String>| {
         warnings.extend(few(status.partitions.iter().filter_map(words), "partitions"))
     };
@@ -372,7 +371,7 @@ fn warnings(status: &Status) -> Vec<String> {
             .then(|| format!("this node is catching up with {}", one.name))
     });
     warn(&|one| {
-        (one.is_open() && one.mode == Mode::Solo).then(|| format!("{} is solo, and takes no bundles", one.name))
+        (one.is_open() && solo.contains(&one.name)).then(|| format!("{} is solo, and takes no bundles", one.name))
     });
     warn(&|one| {
         let age_ms = one.oldest_pending_ms.filter(|&age_ms| age_ms >= PENDING_WARNING_MS)?;

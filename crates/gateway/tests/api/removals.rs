@@ -93,3 +93,17 @@ fn a_gateway_whose_operators_key_is_dropped_shows_no_stale_booking() {
     rotate(&cluster, &["hotel"]);
     eventually("it stops answering", || cluster.post("agency", HOTEL, &local(read.clone())).error.is_some());
 }
+
+#[test]
+fn a_gateway_that_would_not_hear_of_the_merge_calls_no_partition_solo() {
+    let mut cluster = with_agency();
+    cluster.stop("r");
+    let gauge = |cluster: &Cluster, value: u8| {
+        let line = format!("chimera_status_solo{{partition=\"{SHARED}\"}} {value}");
+        eventually(&line, || cluster.call("agency", "", "/metrics", None).body().contains(&line));
+    };
+    await_error(&cluster, ACCOUNT, &bundle("doomed"), "partition_unavailable");
+    gauge(&cluster, 1);
+    admit(&cluster, (HOTEL, "hotel"), "out", "market", &[]);
+    gauge(&cluster, 0);
+}
