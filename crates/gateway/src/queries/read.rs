@@ -39,6 +39,8 @@ pub struct Read {
     pub lister: Option<LedgerId>,
     /// It is a part of a read that must reach all of its ledgers' partitions.
     pub is_part: bool,
+    /// This node's copy will do although no quorum has confirmed it since the node started.
+    pub takes_any_copy: bool,
     pub consistency: Consistency,
     pub assurance: Assurance,
     /// How often a search has started over.
@@ -188,6 +190,7 @@ impl Read {
             side,
             lister,
             is_part: false,
+            takes_any_copy: false,
             consistency,
             assurance,
             restarts,
@@ -239,8 +242,15 @@ impl Read {
     }
 
     pub fn is_ready(&self, view: ReadView) -> bool {
-        view.is_ready(self.ledger().filter(|_| view.partition == self.home))
+        self.takes_any_copy
+            || view.is_ready(self.ledger().filter(|_| view.partition == self.home))
             || (self.takes_any_ledger() && view.ledgers().iter().any(|&ledger| view.is_ready(Some(ledger))))
+    }
+
+    /// Whether a feed of all partitions asks where this node's copy ends. Any such end skips no later change.
+    pub fn seeks_last_known_end(&self) -> bool {
+        (self.is_part && self.consistency == Consistency::Local)
+            && matches!(self.op(), Some(Operation::Feed(feed)) if feed.cursor.as_deref() == Some("now"))
     }
 
     /// Whether it is local, and short enough to keep the partition's thread waiting.

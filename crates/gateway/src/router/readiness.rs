@@ -81,6 +81,11 @@ impl Router {
         awaited
     }
 
+    /// Whether it can't catch up with a partition until a dark ledger returns, as no other node could.
+    pub(super) fn is_held_up_in(&self, network: &Network, partition: PartitionId) -> bool {
+        !self.route(partition).is_ready(None) && self.awaits_only_the_dark(network, partition, &self.running())
+    }
+
     fn awaits_only_the_dark(&self, network: &Network, partition: PartitionId, running: &[PartitionId]) -> bool {
         let route = self.route(partition);
         let (ready, awaited): (Vec<LedgerId>, Vec<_>) =

@@ -26,7 +26,11 @@ impl Router {
         let (route, side) = (self.route(partition), read.side);
         let reader = read.op().and_then(|op| network.ledger_named(op.operator_role()?));
         read.lister = reader.filter(|_| route.solo.load(Relaxed) && !read.takes_any_ledger());
+        read.takes_any_copy = read.seeks_last_known_end() && self.is_held_up_in(network, partition);
         let gates = self.gates(partition, read.ledger()).or_else(|error| {
+            if read.takes_any_copy && !route.hangs.load(Relaxed) {
+                return Ok(&route.parties[&None].gates);
+            }
             let mut ledgers = network.ledgers_of(partition).iter().filter(|_| read.takes_any_ledger());
             let to_appeal =
                 route.gates_to_appeal().filter(|_| side.or(reader).is_none() || (read.is_part && reader.is_none()));

@@ -68,6 +68,28 @@ fn a_feed_starts_at_now_while_a_ledger_is_dark_and_its_follower_is_told_of_that_
 }
 
 #[test]
+fn so_it_does_at_a_gateway_that_has_restarted_since() {
+    let (mut cluster, token) = with_bookings();
+    assert_eq!(settled(&cluster, "gateway", ACCOUNT, &json!({"op": "feed", "after": [token]})), "ok");
+    cluster.stop("r");
+    cluster.stop("gateway");
+    cluster.start_gateway("gateway", |_| {});
+    let mut start = Value::Null;
+    eventually("the feed starts", || {
+        start = json!(cluster.send(&json!({"op": "feed", "cursor": "now", "wait_ms": 1_000})));
+        start["status"] == "ok"
+    });
+    assert!(start["passed_over"].as_array().unwrap().contains(&json!(SHARED)), "{start}");
+
+    cluster.start_validator("r");
+    let token = at(&cluster.commit(ACCOUNT, &bundle("later")), "/token");
+    eventually("it has the later booking", || {
+        let page = cluster.send(&json!({"op": "feed", "cursor": start["next"], "after": [token]}));
+        page.changes.is_some_and(|changes| changes.last().is_some_and(|last| last.booking == "later"))
+    });
+}
+
+#[test]
 fn waiting_lookups_are_charged_for_each_partition() {
     let (cluster, token) = with_bookings();
     let ahead = format!("{}-1000000", token.as_str().unwrap().rsplit_once('-').unwrap().0);
