@@ -54,6 +54,10 @@ pub fn unopened(ledger: &str) -> OpError {
     )
 }
 
+pub fn never_booked(partner: &str) -> OpError {
+    OpError::invalid("partition", format!("{partner} has not opened this partition, so nobody has booked there yet"))
+}
+
 pub fn not_opened(ledger: &str, partition: &str, reason: Reason) -> OpError {
     let cause = match reason {
         Reason::NotAllowed => "its operator doesn't allow all of those partners",

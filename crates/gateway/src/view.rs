@@ -50,6 +50,11 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).filter(move |peer| self.network.knows(*peer))
     }
 
+    /// A member whose side isn't known to have opened.
+    pub fn unopened_member(self) -> Option<LedgerId> {
+        self.ledgers().iter().copied().find(|&ledger| !self.replica.sets().has_begun(ledger))
+    }
+
     /// How many sides a base chain has opened, with those that are hidden here. Any other partition has none.
     pub fn side_count(self) -> u32 {
         let [ledger] = *self.ledgers() else { return 0 };

@@ -43,3 +43,18 @@ fn writes_to_a_thousand_combinations_that_never_open_keep_no_first_booking_out()
     assert_ne!(send(first)["error"]["code"], "overloaded");
     book(&net, "first", "bus+hotel");
 }
+
+#[test]
+fn an_operators_statement_is_turned_down_for_good_until_the_partner_has_opened() {
+    let net = up("1");
+    let account = book(&net, "room", "bus")["certificate"]["author"]["account"].clone();
+    let stock = json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "hotel+rail", "pool": "suites", "units": "0"});
+    operate(&net, "hotel", stock);
+    let statement =
+        json!({"op": "statement", "key": "s", "partition": "hotel+rail", "ledger": "hotel", "account": account});
+    let manifest = net.manifest();
+    let answer = send(&net, &manifest.gateways[0], &manifest.operator_tokens["hotel"], statement.clone());
+    assert_eq!(answer["error"]["code"], "invalid", "{answer}");
+    book(&net, "first", "hotel+rail");
+    operate(&net, "hotel", statement);
+}

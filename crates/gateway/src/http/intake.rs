@@ -175,11 +175,15 @@ impl<'a> Intake<'a> {
             self.turn_away(reply, operator, op.key());
             return Ok(());
         };
+        let is_alone = || {
+            let route = self.router.route(partition);
+            route.half_open.load(Relaxed) && route.solo.load(Relaxed)
+        };
         match operator {
             None if !self.router.follow_for_write(partition)? => {
                 return self.write_once_open(partition, request.clone(), json, reply);
             }
-            Some(_) if partition.is_opened() && !self.shared.runs(partition) => {
+            Some(_) if partition.is_opened() && (!self.shared.runs(partition) || (op.is_joint() && is_alone())) => {
                 return self.span(request.clone(), (1, json.len() as u64), reply);
             }
             _ => {}

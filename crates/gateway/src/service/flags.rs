@@ -61,6 +61,7 @@ impl Flags {
         self.due_ms = context.now_ms + REFRESH_INTERVAL_MS;
         let status = context.replica.status();
         route.solo.store(!status.joint, Relaxed);
+        route.half_open.store(context.view().unopened_member().is_some(), Relaxed);
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
         let validating = own.peek().is_some() && own.all(|ledger| ledger.ready);

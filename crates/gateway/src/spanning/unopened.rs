@@ -1,5 +1,5 @@
-//! An operator's write in a partition that the gateway doesn't follow. Only the base chain's latest state tells whether a
-//! repeat can help.
+//! An operator's write in a partition that the gateway doesn't follow, or its joint business in one that a partner hasn't
+//! opened. Only the ledger's latest state tells whether a repeat can help.
 
 use std::time::Duration;
 
@@ -15,5 +15,14 @@ pub async fn turn_away(span: &Span, operator: &str) -> Answered {
     let base = Site { ledger, partition: span.network.base_chain(ledger), home };
     let look = move |_, _, view: ReadView| (false, view.peers(ledger).any(|peer| peer == home));
     let (is_open, _) = base.probe(span, (look, 1), (Consistency::Latest, Duration::MAX)).await?;
-    Ok(Outcome::error(None, if is_open { errors::behind() } else { errors::unopened(operator) }))
+    if !(is_open && span.request.op.is_joint() && span.shared().runs(home)) {
+        return Ok(Outcome::error(None, if is_open { errors::behind() } else { errors::unopened(operator) }));
+    }
+    let look = move |_, _, view: ReadView| {
+        (false, view.unopened_member().filter(|&member| member != ledger && !view.replica.app().has_traded(ledger)))
+    };
+    let (absent, _) =
+        Site { partition: home, ..base }.probe(span, (look, 1), (Consistency::Latest, Duration::MAX)).await?;
+    let error = absent.map_or_else(errors::behind, |partner| errors::never_booked(&span.network.ledger(partner).name));
+    Ok(Outcome::error(None, error))
 }
