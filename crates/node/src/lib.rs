@@ -25,6 +25,7 @@ mod handover_store;
 mod hearsay;
 pub mod hindrances;
 mod hook;
+mod invitations;
 mod journals;
 mod kinds;
 mod label;

@@ -10,6 +10,7 @@ use chimera_net::{Endpoint, Event, Trunk, Waker};
 use chimera_types::{PartitionId, encode};
 use parking_lot::{Condvar, Mutex};
 
+use crate::invitations::Invitation;
 use crate::launcher::Launcher;
 use crate::partition::read_clocks;
 use crate::partners::Partners;
@@ -24,6 +25,7 @@ const DOZE_MAX: Duration = Duration::from_millis(125);
 enum Frame {
     Pulse(Pulse),
     Tidings(Tidings),
+    Invitation(Invitation),
 }
 
 pub(crate) struct SharedLookout {
@@ -83,6 +85,7 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
                         shared.lookout.lock().receive(from, pulse, shared.started.elapsed());
                     }
                     Ok(Frame::Tidings(news)) => tidings.extend(Some(from).zip(partners.receive(launcher, from, news))),
+                    Ok(Frame::Invitation(invitation)) => Partners::hear(launcher, from, invitation),
                     Err(_) => _ = launcher.shared.metrics.totals.peer_messages_malformed.inc(),
                 },
                 Event::Down(peer) => shared.lookout.lock().peer_down(peer),
@@ -95,12 +98,17 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
         };
         // Validators that have handed over may be stopped within a pulse.
         let occasion = (due, launcher.shared.lineages.version());
+        let mut invitations = Vec::new();
         if last_occasion.replace(occasion) != Some(occasion) {
+            invitations = partners.invitations(launcher, shared.started.elapsed());
             tidings.extend(partners.calls(launcher, shared.started.elapsed()));
         }
         contacts.apply(&mut endpoint);
         let pulses = pulses.into_iter().map(|(peer, pulse)| (peer, Frame::Pulse(pulse)));
-        for (peer, frame) in pulses.chain(tidings.drain(..).map(|(peer, news)| (peer, Frame::Tidings(news)))) {
+        let invitations = invitations.into_iter().map(|(peer, invitation)| (peer, Frame::Invitation(invitation)));
+        for (peer, frame) in
+            pulses.chain(invitations).chain(tidings.drain(..).map(|(peer, news)| (peer, Frame::Tidings(news))))
+        {
             if !endpoint.is_backlogged(&peer) {
                 endpoint.send(peer, encode(&frame).into());
             }

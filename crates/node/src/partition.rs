@@ -374,6 +374,9 @@ impl<H: Hook> Partition<H> {
             served += 1;
         }
         self.hook.turn(replica, now);
+        if let (&[ledger], true) = (replica.sets().ledgers(), self.launcher.validates()) {
+            self.launcher.tend_invitations(ledger, replica);
+        }
         let news = self.handle_outputs(replica, tools)?;
 
         if let &[ledger] = replica.sets().ledgers() {

@@ -1,4 +1,4 @@
-//! Drives the process's [`Herald`] on the lookout's links, and keeps the partners' handovers that others bring.
+//! Drives the process's [`Herald`] and its [invitations](crate::invitations) on the lookout's links, and keeps the partners' handovers that others bring.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::contacts::Contact;
 use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX};
+use crate::invitations::Invitation;
 use crate::launcher::Launcher;
 use crate::shutdown::Shutdown;
 use crate::{Hook, Replica};
@@ -24,6 +25,7 @@ const WAITING_SENDERS_MAX: usize = 64;
 pub(crate) struct Partners {
     herald: Herald,
     called: BTreeMap<Identity, Contact>,
+    invited: Vec<Contact>,
     /// The bytes of each sender's handovers that have yet to be verified.
     waiting: Arc<Mutex<BTreeMap<Identity, usize>>>,
 }
@@ -46,7 +48,12 @@ pub fn partners_of(ledger: LedgerId, base: &Replica) -> BTreeSet<LedgerId> {
 
 impl Partners {
     pub fn new(me: Identity, lineages: Lineages) -> Partners {
-        Partners { herald: Herald::new(me, lineages), called: BTreeMap::new(), waiting: Arc::default() }
+        Partners {
+            herald: Herald::new(me, lineages),
+            called: BTreeMap::new(),
+            invited: Vec::new(),
+            waiting: Arc::default(),
+        }
     }
 
     pub fn calls<H: Hook>(&mut self, launcher: &Launcher<H>, now: Duration) -> Vec<(Identity, Tidings)> {
@@ -58,6 +65,24 @@ impl Partners {
         }
         self.called.retain(|&validator, _| self.herald.is_calling(validator));
         calls.into_iter().map(|(card, call)| (card.identity, call)).collect()
+    }
+
+    pub fn invitations<H: Hook>(&mut self, launcher: &Launcher<H>, now: Duration) -> Vec<(Identity, Invitation)> {
+        let (network, me) = (launcher.shared.network(), launcher.shared.identity);
+        let calls = launcher.sides.lock().invitations.calls((&network, &launcher.shared.lineages), now);
+        let Some(calls) = calls else { return Vec::new() };
+        let (own, calls): (Vec<_>, Vec<_>) = calls.into_iter().partition(|(card, _)| card.identity == me);
+        own.into_iter().for_each(|(_, invitation)| Partners::hear(launcher, me, invitation));
+        let contact = |card: &Card| launcher.contacts.add(card.identity, std::slice::from_ref(&card.address));
+        self.invited = calls.iter().map(|(card, _)| contact(card)).collect();
+        calls.into_iter().map(|(card, invitation)| (card.identity, invitation)).collect()
+    }
+
+    pub fn hear<H: Hook>(launcher: &Launcher<H>, from: Identity, invitation: Invitation) {
+        let network = launcher.shared.network();
+        let invited =
+            launcher.sides.lock().invitations.receive((&network, &launcher.shared.lineages), from, invitation);
+        invited.into_iter().filter_map(|ledger| launcher.bell(network.base_chain(ledger))).for_each(|bell| bell.ring());
     }
 
     /// Returns the answer, if any is due.

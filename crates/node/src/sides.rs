@@ -14,6 +14,7 @@ use chimera_types::{Application, Identity, LedgerId, PartitionId, SetId};
 
 use crate::births::Births;
 use crate::files::{self, Existing, PRIVATE, Stored};
+use crate::invitations::Invitations;
 use crate::launcher::{Birth, Launcher};
 use crate::{Hook, Replica, partners_of};
 
@@ -31,6 +32,7 @@ pub(crate) struct Sides {
     versions: BTreeMap<LedgerId, u64>,
     /// The latest set of each of a validator's base chains, and whom that allows.
     pub partners: BTreeMap<LedgerId, (SetId, BTreeSet<LedgerId>)>,
+    pub invitations: Invitations,
     pub births: Births,
     /// A task is writing the births, and whether they have changed since it took them.
     is_storing: bool,
@@ -140,6 +142,19 @@ impl<H: Hook> Launcher<H> {
             self.store_births();
         }
         Ok(())
+    }
+
+    /// On a validator's base chain: says where it invites its partners, and accepts their invitations.
+    pub fn tend_invitations(&self, ledger: LedgerId, base: &mut Replica) {
+        let due = {
+            let invitations = &mut self.sides.lock().invitations;
+            invitations.set_own(ledger, if base.has_left() { Vec::new() } else { base.app().hushed_sides() });
+            invitations.take_due(ledger)
+        };
+        for partition in due {
+            // The partner repeats it if need be.
+            base.app().acceptance(partition, &self.secret).into_iter().for_each(|entry| _ = base.submit(entry));
+        }
     }
 
     /// A peer has sent a frame for a partition that isn't running.

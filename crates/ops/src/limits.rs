@@ -30,6 +30,8 @@ pub const CARDS_MAX: usize = 16;
 /// The partitions that one ledger opens, and those that one of its accounts may open for it.
 pub const SIDES_MAX: usize = 4_096;
 pub const ACCOUNT_OPENINGS_MAX: u32 = 2_048;
+/// Those that it opens because a partner has much stock there.
+pub const INVITED_SIDES_MAX: u32 = 128;
 
 pub const WAIT_MS_DEFAULT: u64 = 10_000;
 pub const WAIT_MS_MAX: u64 = 600_000;

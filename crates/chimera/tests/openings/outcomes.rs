@@ -137,3 +137,23 @@ fn a_first_booking_that_plans_beyond_the_accounts_limit_reaches_its_outcome() {
     assert_eq!(book("bus", json!([option("suite", 3), option("seats", 3)])), "account_limit");
     assert_eq!(book("rail", json!([option("seats", 3), option("suite", 2)])), "committed");
 }
+
+#[test]
+fn a_partner_opens_its_side_where_a_ledger_has_long_been_alone() {
+    let net = up_with(APART, "1");
+    let pools = Vec::from_iter((0..1_024).map(|number| format!("night/{number}")));
+    let on_all = |op: &str, key: &str, units: Value| json!({"op": op, "key": key, "ledger": "hotel", "pools": pools, "units": units});
+    let mut stock = on_all("stock", "t", json!("0"));
+    stock["partition"] = json!("air+hotel");
+    operate(&net, "hotel", stock);
+    // Each of the closures after this one replaces a megabyte of policies, and a quarter of the quota is 128 MiB.
+    operate(&net, "hotel", on_all("close", "scatter", json!(Vec::from_iter((1..256).map(|unit| 2 * unit)))));
+    for round in 0..128 {
+        operate(&net, "hotel", on_all(["close", "reopen"][round % 2], &round.to_string(), json!([0])));
+    }
+    let statement =
+        json!({"op": "statement", "key": "s", "partition": "air+hotel", "ledger": "hotel", "account": "marketplace"});
+    eventually("air has opened", || {
+        post(&net, (0, "hotel"), &statement).filter(|answer| answer["status"] == "committed")
+    });
+}

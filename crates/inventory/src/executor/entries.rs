@@ -121,7 +121,9 @@ impl Inventory {
             return self.sources.screen(self.network.scheme(), &unchecked).map(|()| opened.work());
         }
         let hash = entry.hash();
-        if !(self.screened.contains(&hash) || is_proven(opened, &side.state)) {
+        // An invitation can cease to be acceptable.
+        let is_known = self.screened.contains(&hash) && !matches!(opened, Opened::Invitation(_));
+        if !(is_known || is_proven(opened, &side.state)) {
             return Err(Rejection::Invalid);
         }
         if self.screened.len() >= SCREENED_MAX {
@@ -237,6 +239,7 @@ fn is_proven(entry: &Opened, side: &Side) -> bool {
         }
         Opened::Handover(handover) => side.is_next_handover(handover),
         Opened::Evidence(_, accusation) => accusation.verify(&side.network),
+        Opened::Invitation(invitation) => side.accepts_invitation(invitation),
         Opened::Recovery(_) => false,
         Opened::Batch(_) | Opened::Reveal(_) | Opened::Page(_) | Opened::Marker => true,
     }

@@ -351,7 +351,8 @@ impl Inventory {
             }
             Opened::Reveal(reveal) => side.reveal(&reveal.key),
             Opened::Page(page) if run.rules.restores_bookings() => side.take_page(page),
-            Opened::Page(_) => return Err("an entry is malformed".into()),
+            Opened::Invitation(invitation) if run.rules.accepts_invitations() => side.take_invitation(&invitation),
+            Opened::Page(_) | Opened::Invitation(_) => return Err("an entry is malformed".into()),
             Opened::Marker => {}
         }
         Ok(())

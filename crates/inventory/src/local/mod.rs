@@ -4,6 +4,7 @@ pub mod accusation;
 pub mod amends;
 pub mod homing;
 pub mod import;
+pub mod invitation;
 pub mod opened;
 pub mod operator;
 pub mod policies;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use chimera_ops::limits::PAIRING_WORK;
-use chimera_ops::{Author, BATCH_TAG, Batch};
+use chimera_ops::{Author, BATCH_TAG, Batch, SIGNATURE_WORK};
 use chimera_types::{BLOCK_WORK_MAX, Entry, Handover, LedgerId, Network, PartitionId, Rules};
 
 use crate::channels::peer_sets::{PeerHandover, can_read};
 use crate::local::accusation::{ACCUSATION_TAG, Accusation};
 use crate::local::import::{IMPORT_TAG, Import, OLD_IMPORT_TAG, PEER_HANDOVER_TAG};
+use crate::local::invitation::{INVITATION_TAG, Invitation};
 use crate::local::recovery::{Approved, RECOVERY_TAG};
 use crate::local::validators;
 use crate::policy::restoring::{PAGE_TAG, Page};
@@ -25,6 +26,7 @@ pub enum Opened<'a> {
     Reveal(Reveal),
     Recovery(Box<Approved>),
     Page(Page),
+    Invitation(Invitation),
 }
 
 impl<'a> Opened<'a> {
@@ -40,6 +42,7 @@ impl<'a> Opened<'a> {
                 // An opened partition may know only the accounts that its base chains keep up to date.
                 (&REVEAL_TAG, rest) if !partition.is_opened() => Opened::Reveal(borsh::from_slice(rest).ok()?),
                 (&ACCUSATION_TAG, rest) if ledgers.len() == 1 => Opened::Evidence(ledgers[0], Accusation::open(rest)?),
+                (&INVITATION_TAG, rest) if ledgers.len() == 1 => Opened::Invitation(borsh::from_slice(rest).ok()?),
                 (&PAGE_TAG, rest) => Opened::Page(borsh::from_slice(rest).ok()?),
                 (&RECOVERY_TAG, rest) => Opened::Recovery(Box::new(borsh::from_slice(rest).ok()?)),
                 _ => return None,
@@ -69,6 +72,7 @@ impl<'a> Opened<'a> {
             Opened::Recovery(approved) => Some(approved.recovery.ledger),
             Opened::Reveal(reveal) => Some(reveal.ledger),
             Opened::Page(page) => Some(page.ledger),
+            Opened::Invitation(invitation) => Some(invitation.ledger),
             Opened::Marker => None,
         }
     }
@@ -94,6 +98,7 @@ impl<'a> Opened<'a> {
             Opened::Reveal(_) => REVEAL_WORK,
             Opened::Recovery(_) => BLOCK_WORK_MAX,
             Opened::Page(page) => page.work(),
+            Opened::Invitation(_) => SIGNATURE_WORK,
             Opened::PeerHandover(_) | Opened::Handover(_) | Opened::Evidence(..) => 2 * PAIRING_WORK,
         }
     }
@@ -120,6 +125,7 @@ impl<'a> Opened<'a> {
             Opened::Batch(_) | Opened::Marker => true,
             Opened::Reveal(reveal) => reveal.is_news(side),
             Opened::Page(page) => side.awaits_page(page),
+            Opened::Invitation(invitation) => invitation.is_news(side),
             // No leader orders it.
             Opened::Recovery(_) => false,
         }

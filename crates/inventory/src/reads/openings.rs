@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chimera_ops::{Author, Reason};
-use chimera_types::{Alias, Charter, LedgerId, Network, PartitionId};
+use chimera_types::{Alias, Charter, Entry, LedgerId, Network, PartitionId, Secret};
 
 use crate::inventory::Inventory;
 use crate::policy::openings::Openings;
@@ -27,6 +27,17 @@ impl Inventory {
     /// Whether this base chain has told an opened partition of the account.
     pub fn has_introduced(&self, account: &str, partition: PartitionId) -> bool {
         self.openings().knows(partition, account)
+    }
+
+    /// The opened partitions whose other members this base chain's validators invite. Most have opened, and are dark.
+    pub fn hushed_sides(&self) -> Vec<PartitionId> {
+        let held_back = &self.sides[0].decided().summary.held_back;
+        held_back.sides.keys().copied().filter(|&side| side.is_opened() && held_back.is_hushed(side)).collect()
+    }
+
+    /// The entry by which the validator with this key accepts an invitation, unless that would have no effect.
+    pub fn acceptance(&self, partition: PartitionId, secret: &Secret) -> Option<Entry> {
+        self.sides[0].state.acceptance(partition, secret)
     }
 
     /// Whether this base chain's operator has ever sent units to an opened partition.

@@ -1,6 +1,7 @@
 //! How a base chain opens its ledger's side of a partition that nobody has set up.
 //!
-//! It does so when one of its accounts pulls to that partition, or its operator sends units there. It asks no partner and
+//! It does so when one of its accounts pulls to that partition, its operator sends units there, or it is
+//! [invited](crate::local::invitation). It asks no partner and
 //! waits for none: the side begins on this opening alone, and units come home from it only by transfers. The partition hears
 //! of an account at that account's first pull, and from then on of each change to it. See journal/opening.md.
 
@@ -62,6 +63,11 @@ impl Side {
         first_refusal(refusals)
     }
 
+    /// Whether anybody else may open one more side.
+    pub fn leaves_room_for_operator(&self) -> bool {
+        self.summary.openings.sides.size() < SIDES_MAX - OPERATOR_SIDES
+    }
+
     /// No side closes, so what one account takes is lost to the others. Each may have two thirds of the unrationed sides that
     /// the others have left, or else an even share of all that are free. So even all accounts together leave some for the next.
     fn has_room_for(&self, account: Option<&str>) -> bool {
@@ -74,7 +80,7 @@ impl Side {
         }
         let accounts = self.summary.authority.accounts.values().filter(|one| !one.identities.is_empty());
         let (own, parties) = (own as usize, accounts.count() + 1);
-        free > OPERATOR_SIDES && (own < 2 * free.saturating_sub(RATIONED_SIDES) || own * parties < free)
+        self.leaves_room_for_operator() && (own < 2 * free.saturating_sub(RATIONED_SIDES) || own * parties < free)
     }
 
     /// Opens a side, unless it is open or can't be. That takes no consent, so callers [check](Side::check_opening) first,

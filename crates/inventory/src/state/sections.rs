@@ -29,6 +29,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "doubtful_units" => doubtful_units,
     "heard" => heard,
     "held_back" => held_back,
+    "invited_sides" => invited_sides,
     "kept_pages" => kept_pages,
     "last_terms" => last_terms,
     "later_closures" => later_closures,

@@ -115,6 +115,8 @@ pub struct SideSummary {
     /// See [`crate::state::hush`] for these two.
     pub hearing: Hearing,
     pub held_back: HeldBack,
+    /// How many sides a base chain has opened by [invitation](crate::local::invitation).
+    pub invited_sides: u32,
     pub pulled: Pulled,
     /// See [`crate::state::partners`].
     pub has_left: bool,
@@ -226,6 +228,7 @@ impl Side {
             outage: Outage::default(),
             hearing: Hearing::default(),
             held_back: HeldBack::default(),
+            invited_sides: 0,
             pulled: Pulled::default(),
             has_left: false,
             next_to_leave: None,

@@ -391,3 +391,31 @@ fn a_gateway_that_has_yet_to_learn_of_an_addition_uses_up_no_key() {
     assert_eq!(approve(&mut market.world, &addition, "a", false), None);
     assert_eq!(market.move_seats("air"), Some(Reason::Busy));
 }
+
+#[test]
+fn only_its_own_validator_can_have_a_base_chain_accept_an_invitation_of_an_allowed_partner() {
+    let mut market = Market::new();
+    let is_seated = |ledger: LedgerId, seed: &u8| NETWORK.ledger(ledger).set.weight_of(&secret(*seed).identity()) > 0;
+    let own = secret((0..100).find(|seed| is_seated(RAIL, seed)).unwrap());
+    let base = market.base(RAIL);
+    assert_eq!(base.app.acceptance(pair(), secret(101)), None);
+    let entry = base.app.acceptance(pair(), own).unwrap();
+    let Entry::Application(bytes) = &entry else { unreachable!() };
+    let mut forged = bytes.to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    let forged = Entry::Application(forged.into());
+    assert_eq!(base.app.admit(&forged), Err(Rejection::Invalid));
+    assert!(base.app.admit(&entry).is_ok());
+    base.commit(vec![forged]);
+
+    market.by("rail", json!({"op": "leave_partner", "partner": "air"}));
+    let base = market.base(RAIL);
+    assert_eq!(base.app.admit(&entry), Err(Rejection::Invalid));
+    base.commit(vec![entry.clone()]);
+    assert_eq!(base.app.sides(), []);
+
+    market.by("rail", json!({"op": "allow_partners", "partners": ["air"]}));
+    let base = market.base(RAIL);
+    base.commit(vec![entry.clone()]);
+    assert_eq!((base.app.sides(), base.app.admit(&entry)), (vec![(pair(), 0)], Err(Rejection::Stale)));
+}

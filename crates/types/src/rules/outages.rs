@@ -8,4 +8,9 @@ impl Rules {
     pub fn hushes_solo_sides(self) -> bool {
         self >= Rules::V5
     }
+
+    /// A base chain opens its side where a partner's has long been alone. Before, such an entry was malformed.
+    pub fn accepts_invitations(self) -> bool {
+        self >= Rules::V5
+    }
 }
