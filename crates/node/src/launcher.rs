@@ -54,6 +54,7 @@ pub(crate) struct Launcher<H: Hook> {
     /// The height at which each partition last diverged with no snapshot to install.
     pub divergences: Mutex<BTreeMap<PartitionId, Height>>,
     pub newest_sets: NewestSets,
+    pub accuser: parking_lot::Mutex<crate::accuser::Accuser>,
     pub sides: parking_lot::Mutex<crate::sides::Sides>,
 }
 

@@ -4,6 +4,7 @@
 //! a visit does with the partition's [`Replica`], and with the [`Hook`] through which the HTTP API works. Whatever blocks
 //! runs on a `pool.rs`. Partitions exchange nothing but the parcels of their [`Relayer`]s.
 
+mod accuser;
 mod additions;
 mod backup;
 mod births;

@@ -4,29 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_consensus::{Errands, Lookout, Pulse, Tidings};
+use chimera_consensus::{Errands, Lookout};
 use chimera_net::{Endpoint, Event, Trunk, Waker};
 use chimera_types::{PartitionId, encode};
 use parking_lot::{Condvar, Mutex};
 
-use crate::invitations::Invitation;
 use crate::launcher::Launcher;
 use crate::partition::read_clocks;
-use crate::partners::Partners;
+use crate::partners::{Frame, Partners};
 use crate::{Hook, Replica, random};
 
 /// Waking for a pulse costs several times as much as reading it, and every process has one from every other each second. So
 /// after pulses the thread *dozes*: it leaves its sockets alone for a while, and then reads all that have come.
 const DOZE_PER_PEER: Duration = Duration::from_millis(2);
 const DOZE_MAX: Duration = Duration::from_millis(125);
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Frame {
-    Pulse(Pulse),
-    Tidings(Tidings),
-    Invitation(Invitation),
-}
 
 pub(crate) struct SharedLookout {
     lookout: Mutex<Lookout>,
@@ -84,8 +75,7 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
                         pulse_count += 1;
                         shared.lookout.lock().receive(from, pulse, shared.started.elapsed());
                     }
-                    Ok(Frame::Tidings(news)) => tidings.extend(Some(from).zip(partners.receive(launcher, from, news))),
-                    Ok(Frame::Invitation(invitation)) => Partners::hear(launcher, from, invitation),
+                    Ok(news) => tidings.extend(Some(from).zip(partners.receive(launcher, from, news))),
                     Err(_) => _ = launcher.shared.metrics.totals.peer_messages_malformed.inc(),
                 },
                 Event::Down(peer) => shared.lookout.lock().peer_down(peer),
@@ -106,9 +96,7 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
         contacts.apply(&mut endpoint);
         let pulses = pulses.into_iter().map(|(peer, pulse)| (peer, Frame::Pulse(pulse)));
         let invitations = invitations.into_iter().map(|(peer, invitation)| (peer, Frame::Invitation(invitation)));
-        for (peer, frame) in
-            pulses.chain(invitations).chain(tidings.drain(..).map(|(peer, news)| (peer, Frame::Tidings(news))))
-        {
+        for (peer, frame) in pulses.chain(invitations).chain(tidings.drain(..)) {
             if !endpoint.is_backlogged(&peer) {
                 endpoint.send(peer, encode(&frame).into());
             }

@@ -196,6 +196,7 @@ impl<R: Send + 'static> Node<R> {
             taken_parcels: Default::default(),
             divergences: Default::default(),
             newest_sets: Default::default(),
+            accuser: Default::default(),
             sides,
         });
         let weak = Arc::downgrade(&launcher);
@@ -222,6 +223,7 @@ impl<R: Send + 'static> Node<R> {
         let watching = launcher.clone();
         launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
         launcher.start_wanted()?;
+        launcher.recall_lineages();
         launcher.data.reclaimed()?.into_iter().try_for_each(|(side, ledger)| launcher.reclaim(side, ledger))?;
         let wake = move |trunk| {
             if let Trunk::Own(partition) = trunk {

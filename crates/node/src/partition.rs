@@ -8,7 +8,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use chimera_consensus::{History, Message, Note, Now, OpenError, Output, Record};
-use chimera_inventory::{ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT};
+use chimera_inventory::{
+    Accusation, ColdStorage, HOT_CHUNKS_DEFAULT, Inventory, SIDE_BYTES_DEFAULT, SNAPSHOT_WORK_DEFAULT,
+};
 use chimera_net::{Event, Lane, UNKNOWN_PEER_BYTES_MAX};
 use chimera_store::{Durability, Job, OsDirectory, Store};
 use chimera_types::{Disk, Hash, Height, Identity, LedgerId, PartitionId, Sets};
@@ -466,6 +468,9 @@ impl<H: Hook> Partition<H> {
             }
             if let Output::Noted(Note::DivergedWithoutSnapshot(height)) = output {
                 self.diverged_at = Some(*height);
+            }
+            if let Output::Evidence(evidence) = output {
+                self.launcher.accuse(Accusation::new(evidence.clone(), replica.app().network()));
             }
             self.report.observe(replica, output);
             self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));

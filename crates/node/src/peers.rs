@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, Lineages, SetId, Sets, ValidatorSet};
+use chimera_types::{Identity, LedgerId, Lineages, Network, SetId, Sets, ValidatorSet};
 use parking_lot::Mutex;
 
 use crate::contacts::{Contact, Contacts};
@@ -22,6 +22,15 @@ pub(crate) struct NewestSets {
 }
 
 impl NewestSets {
+    /// Each ledger's, by these or by the lineages.
+    pub fn all(&self, network: &Arc<Network>, lineages: &Lineages) -> Vec<Arc<ValidatorSet>> {
+        let newest = |ledger| {
+            let (present, seen) = (lineages.latest(network, ledger), self.sets.lock().get(&ledger).cloned());
+            seen.filter(|seen| seen.id > present.id).unwrap_or(present)
+        };
+        network.ledger_ids().map(newest).collect()
+    }
+
     /// Adds what a partition knows, and returns the sets of its ledgers that are newer still.
     fn exchange(&self, known: &Sets, lineages: &Lineages) -> Vec<Arc<ValidatorSet>> {
         let (mut sets, mut newer) = (self.sets.lock(), Vec::new());

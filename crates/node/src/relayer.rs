@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use chimera_consensus::{Output, Refusal, Replica};
 use chimera_inventory::{Accusation, Export, ExportVersion, Inventory};
-use chimera_types::{Application, Disk, Entry, Evidence, Hash, Identity, LedgerId, PartitionId, SetId, Sets, VoteKey};
+use chimera_types::{
+    Application, Disk, Entry, Evidence, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, VoteKey,
+};
 
 /// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
@@ -49,6 +51,12 @@ pub(crate) enum Slot {
 }
 
 impl Parcel {
+    /// One for each base chain, which knows best whether the offender is one of its own.
+    pub(crate) fn accusing(accusation: &Accusation, network: &Network) -> Vec<(PartitionId, Parcel)> {
+        let parcel = |ledger| (network.base_chain(ledger), Parcel(Content::Evidence(ledger, accusation.clone())));
+        network.ledger_ids().map(parcel).collect()
+    }
+
     pub(crate) fn slot(&self) -> Slot {
         match &self.0 {
             Content::Export(export) => Slot::Export(export.ledger, export.from),
@@ -280,9 +288,7 @@ impl Relayer {
     fn announcements(&mut self, inventory: &Inventory, sets: &Sets) -> Vec<(PartitionId, Parcel)> {
         let (mut parcels, network) = (Vec::new(), inventory.network());
         for accusation in self.evidence.drain(..).map(|evidence| Accusation::new(evidence, network)) {
-            // Each base chain knows best whether the offender is one of its own.
-            let bases = network.partitions().filter_map(|to| Some((to, only(&network.ledgers_of(to))?)));
-            parcels.extend(bases.map(|(to, ledger)| (to, Parcel(Content::Evidence(ledger, accusation.clone())))));
+            parcels.extend(Parcel::accusing(&accusation, network));
         }
         let last = || sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id);
         if !last().eq(self.announced.0.iter().copied()) || network.partitions().len() != self.announced.1 {

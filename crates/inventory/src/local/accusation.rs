@@ -46,8 +46,8 @@ impl Accusation {
     }
 
     /// Only the network's genesis counts.
-    pub(crate) fn verify(&self, network: &Network) -> bool {
+    pub fn verify(&self, network: &Network) -> bool {
         let domain = network.domain_with(self.evidence.partition, |ledger| self.charters.get(&ledger).copied());
-        self.evidence.verify_in(network.scheme(), domain)
+        self.charters.len() <= LEDGERS_PER_PARTITION_MAX && self.evidence.verify_in(network.scheme(), domain)
     }
 }

@@ -1,0 +1,45 @@
+//! What a validator keeps of other ledgers, and what it tells them.
+
+mod common;
+
+use std::time::Duration;
+
+use chimera_consensus::Message;
+use chimera_net::{Settings, Transport};
+use chimera_node::Config;
+use chimera_types::*;
+use common::*;
+use serde_json::json;
+
+#[test]
+fn a_double_signer_is_dropped_by_a_ledger_that_its_witness_does_not_serve() {
+    let mut cluster = Cluster::new(&[0, 1], &[1, 2, 3, 4]);
+    [0, 2, 3, 4].into_iter().for_each(|number| cluster.start_first(number));
+    let (network, witness) = (cluster.network.clone(), cluster.card(0));
+    let transport = Transport::new(Settings::new(network.id(), secret(1))).unwrap();
+    let mut endpoint = transport.endpoint_for(&network, HOTEL).unwrap();
+    endpoint.know(witness.identity, vec![witness.address]);
+    let vote = |block| {
+        let ballot = Ballot { term: 0, round: 0, sets: vec![SetId { ledger: 0, epoch: 0 }] };
+        let statement = Statement { kind: Kind::OneB, ballot, height: 1, block: Hash([block; 32]) };
+        Vote { share: secret(1).share(network.scheme(), &statement.digest(&network, HOTEL)), statement }
+    };
+    let frames = [1, 2].map(|block| encode(&Message::Vote(vote(block), Vec::new())));
+    eventually("rail drops it", || {
+        frames.iter().for_each(|frame| endpoint.send(witness.identity, frame.clone().into()));
+        endpoint.poll(Some(Duration::from_millis(100)), &mut Vec::new()).unwrap();
+        cluster.ask(2, RAIL, |replica| replica.sets().latest(1).weight_of(&secret(1).identity())) == Some(0)
+    });
+}
+
+#[test]
+fn a_validator_remembers_the_sets_of_a_base_chain_that_it_runs_no_more() {
+    let mut cluster = Cluster::running(&[0], &[0, 1]);
+    let reweigh = json!([{"name": "v1", "weight": 5}]);
+    cluster.submit(GATEWAY, [json!({"op": "set_validators", "key": "s", "ledger": "rail", "validators": reweigh})]);
+    cluster.wait(0, RAIL, |replica| replica.sets().latest(1).id.epoch == 1);
+    [0, 1].into_iter().for_each(|number| cluster.stop(number));
+    cluster.start_with(0, &Config { ledgers: vec!["hotel".into()], ..cluster.config(0) });
+    let node = cluster.nodes[&0].handle();
+    eventually("rail's new set", || node.lineages().latest(&cluster.network, 1).id.epoch == 1);
+}
