@@ -252,3 +252,20 @@ fn an_operators_gateway_answers_for_a_validator_that_serves_no_other_ledger() {
     assert!(ask(&site, RETIRED).exits(3).out.contains("name them with --ledger"));
     eventually("the hotel's word", || (ask(&site, &format!("{RETIRED} --ledger hotel")).code == 0).then_some(()));
 }
+
+#[test]
+fn a_validator_may_stop_by_its_own_api_while_its_successors_in_a_former_ledger_vote() {
+    let mut site = Site::generate_with(&[("a", 1, 1), ("h", 3, 0), ("r", 0, 3)]);
+    site.start_all();
+    site.run("hotel", "validators set --ledger hotel a=0").ok();
+    site.await_command("status --retired ../keys/a.card.json --ledger hotel", 0, "");
+    let await_verdict = |site: &Site, code| {
+        let ask = || site.run_at(site.api("a"), "account", "status --stop a");
+        eventually("the verdict", || Some(ask()).filter(|ran| ran.code == code))
+    };
+    site.stop("a");
+    site.start("a");
+    await_verdict(&site, 0);
+    site.kill("h");
+    assert!(await_verdict(&site, 3).out.contains("hotel"));
+}

@@ -7,8 +7,8 @@ use chimera_gateway::status::{LedgerStatus, OwnSeat, Status, few};
 use chimera_types::{Addition, Card, Epoch, Identity, LedgerId, SetId, Sets, ValidatorSet};
 use futures_util::future::join_all;
 
-use super::approvals;
 use super::served::{Ledgers, Served};
+use super::{approvals, successors};
 use crate::commands::output::printable;
 use crate::commands::target::Connection;
 
@@ -106,7 +106,11 @@ impl Inquiry<'_> {
                 }
             }
             if let Some((epoch, card)) = last {
-                objections.extend(of_ledger(epoch));
+                let is_blind = matches!(self.leaver, Leaver::Stopping(_)) && !status.sees_all_of(network, id);
+                let latest = sets.latest(id);
+                if !(is_blind && epoch < latest.id.epoch && successors::have_taken_over(network, latest, epoch)?) {
+                    objections.extend(of_ledger(epoch));
+                }
                 seats.extend(card.map(|card| Seat { ledger: id, card, is_present: epoch >= seen.epoch }));
             } else if 3 * seen.reachable_weight.unwrap_or(0) <= seen.weight || seen.hidden.is_none() {
                 // No correct member vouches that this is still the ledger's set, or only a shared partition shows it.

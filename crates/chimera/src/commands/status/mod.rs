@@ -3,6 +3,7 @@
 mod approvals;
 mod leaving;
 mod served;
+mod successors;
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
