@@ -32,6 +32,16 @@ pub enum Command {
         #[command(flatten)]
         by: Operator,
     },
+    /// Takes back one ledger's approval of a proposal that can never be installed, so that its ledgers' partition can open
+    Abandon {
+        #[arg(value_name = "PROPOSAL.json")]
+        file: PathBuf,
+        /// Needs no proof of that. If the proposal is installed after all, the partition that has opened can't be reached
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        by: Operator,
+    },
     /// Checks charters and additions, and writes them beside the genesis, where running processes find them
     Install {
         /// Charters, copies of a proposal that have every approval between them, or a directory [default: the gateway's directory]
@@ -69,6 +79,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             }
             report(&network, &proposal, &file, json)
         }
+        Command::Abandon { file, force, by } => super::abandon::run(&files::read_json(&file)?, force, &by).await,
         Command::Install { files, target } => {
             let (offered, charters) = match files.is_empty() {
                 true => (target.connect().await?.client.get::<Directory>("/v1/directory").await?, Vec::new()),

@@ -1,5 +1,6 @@
 //! The commands that talk to a running network, or check what it answered.
 
+mod abandon;
 pub mod accounts;
 pub mod amend;
 pub mod available;

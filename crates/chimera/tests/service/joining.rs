@@ -340,3 +340,20 @@ fn a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_hav
     assert_eq!(book("suite").exits(3).json()["reason"], "sold_out");
     book("cabin --timeout 2").exits(4);
 }
+
+#[test]
+fn a_partition_opens_once_its_proposal_can_never_be_installed_and_is_abandoned() {
+    let (site, file) = (site_with_ferry(), "ferry+hotel.proposal.json");
+    site.propose("ferry", "partition add ferry+hotel").ok();
+    approve_by_all(&site, file, &["hotel"], "");
+    let abandon = format!("directory abandon {file} --ledger hotel");
+    let has_approved = || site.run("hotel", &abandon).err.contains("may yet be installed").then_some(());
+    eventually("the refusal", has_approved);
+    site.run("rail", "validators set --ledger rail a=2").ok();
+    site.await_command(&abandon, 0, "Committed");
+    site.run("hotel", "partners allow ferry --ledger hotel").ok();
+    site.write("more.csv", "ledger,pool,units,partition\nhotel,suite,0-9,ferry+hotel");
+    site.run("hotel", "stock import more.csv").ok();
+    let is_forgotten = || site.run("hotel", &abandon).err.contains("no approval of this proposal").then_some(());
+    eventually("the repeat", is_forgotten);
+}

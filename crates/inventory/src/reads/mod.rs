@@ -146,7 +146,7 @@ impl Inventory {
     /// starts with if the ledger shares it. A mirror isn't told.
     pub fn last_approval(&self, ledger: LedgerId) -> Option<(PartitionId, Hash, Vec<SetId>)> {
         let summary = &self.side(ledger)?.decided().summary;
-        let (partition, addition) = summary.v2.approved?;
+        let (partition, addition) = summary.v2.approved.filter(|last| last.1 != chimera_ops::Approval::NOTHING)?;
         let sets = summary.peer_sets(partition).map(|sets| sets.first_ids());
         let is_current = |sets: &Vec<SetId>| sets.len() > 1 && summary.rules.forgets_abandoned_partners();
         Some((partition, addition, sets.filter(is_current).unwrap_or_default()))

@@ -40,6 +40,11 @@ bodies! {
     }
 }
 
+impl Approval {
+    /// In place of an addition's hash, with `replace`: the ledger gives up its last approval for no other.
+    pub const NOTHING: Hash = Hash::ZERO;
+}
+
 impl Json for Approve {
     fn check(&self) -> Checked {
         within("approval.partners", self.approval.partners.len(), PARTNERS)
