@@ -112,7 +112,7 @@ pub struct Survey {
     pub dormant_in: Option<SetId>,
     /// By position in the inquiry, the units for sale of each pool that had none in doubt. Only an opened partition names any.
     pub free: BTreeMap<u8, Units>,
-    /// In an opened partition: those of the pools that had units for sale, which the base chain can recall.
+    /// Those of the pools that had units for sale, which the base chain can recall.
     pub stocked: Vec<u8>,
     /// How many transfers it had sent to each other partition, and received from it.
     pub channels: BTreeMap<PartitionId, (u64, u64)>,

@@ -105,9 +105,20 @@ pub enum Ask {
     /// Of a base chain: the policies of those of these pools that it shares, now and whenever they change.
     Pools(Vec<PoolDigest>),
     /// Of a base chain: that an opened partition, where the account can't pull, send these shared pools' free units home.
+    /// Only gateways of rules 4 ask that, and from rules 5 on it takes no units that the operator has placed.
     Recall(#[borsh(deserialize_with = "Alias::or_id")] PartitionId, Vec<PoolDigest>),
     /// Of a base chain: the aliases of its sides whose members are all among these ledgers, now and whenever one opens.
     Aliases(Vec<LedgerId>),
+    /// Of a base chain: that a partition where the account can't pull send these free units of shared pools home.
+    RecallSome(#[borsh(deserialize_with = "Alias::or_id")] PartitionId, Vec<Wanted>),
+}
+
+/// Up to `count` unit numbers among some, in each of these pools.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    pub pools: Vec<PoolDigest>,
+    pub count: u8,
+    pub among: Units,
 }
 
 /// Asks for what a partition has counted in a pool, once it had received more than `after` transfers from its base chain.
@@ -157,6 +168,9 @@ impl Ask {
             Ask::Recall(holder, pools) => {
                 (pools.len() > 1).then(|| Ask::Recall(*holder, pools.split_off(pools.len() / 2)))
             }
+            Ask::RecallSome(holder, all) => {
+                (all.len() > 1).then(|| Ask::RecallSome(*holder, all.split_off(all.len() / 2)))
+            }
             Ask::Pools(pools) => (pools.len() > 1).then(|| Ask::Pools(pools.split_off(pools.len() / 2))),
             Ask::Aliases(_) => None,
         }
@@ -170,7 +184,30 @@ impl Candidates {
     }
 }
 
+impl Wanted {
+    pub fn is_valid(&self) -> bool {
+        OPTION_POOLS.allows(self.pools.len())
+            && OPTION_UNITS.allows(self.count.into())
+            && CANDIDATE_RANGES.allows(self.among.runs().len())
+    }
+
+    /// The most units that it can bring.
+    pub fn most(&self) -> usize {
+        self.pools.len() * usize::from(self.count)
+    }
+}
+
 impl Need {
+    /// What its first candidates would take.
+    pub fn first_choice(&self) -> Option<Wanted> {
+        let first = self.candidates.first()?;
+        Some(Wanted {
+            pools: first.lacking().map(|at| self.pools[at]).collect(),
+            count: self.count,
+            among: first.units.clone(),
+        })
+    }
+
     fn is_valid(&self) -> bool {
         let fits = |Candidates { units, lacking }: &Candidates| {
             CANDIDATE_RANGES.allows(units.runs().len()) && (1..1 << self.pools.len()).contains(&u64::from(*lacking))
@@ -185,6 +222,7 @@ impl Need {
 impl Form for Pull {
     fn is_known_to(&self, rules: Rules) -> bool {
         match self.ask {
+            Ask::RecallSome(..) => rules.recalls_what_is_lacking(),
             _ if self.to.is_alias() => rules.forms_a_star(),
             Ask::Units(_) | Ask::Quota(_) => true,
             Ask::Tally(_) => rules.proves_refusals(),
@@ -198,6 +236,10 @@ impl Form for Pull {
             Ask::Quota(pools) => NEEDS.allows(pools.len()),
             Ask::Recall(holder, pools) => {
                 holder.is_opened() && NEEDS.allows(pools.len()) && network.ledgers_of(partition).len() == 1
+            }
+            Ask::RecallSome(holder, all) => {
+                (*holder != partition && network.ledgers_of(partition).len() == 1)
+                    && (NEEDS.allows(all.len()) && all.iter().all(Wanted::is_valid))
             }
             Ask::Aliases(ledgers) => ledgers.is_sorted_by(|a, b| a < b) && network.ledgers_of(partition).len() == 1,
             Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
@@ -223,6 +265,7 @@ impl Form for Pull {
             Ask::Quota(pools) => 2 * POOL * pools.len(),
             Ask::Tally(all) => POOL * all.len(),
             Ask::Pools(pools) | Ask::Recall(_, pools) => POOL * (1 + pools.len()),
+            Ask::RecallSome(_, all) => POOL * (1 + all.iter().map(Wanted::most).sum::<usize>()),
             // It may look at every side.
             Ask::Aliases(_) => crate::limits::SIDES_MAX / 16,
         }

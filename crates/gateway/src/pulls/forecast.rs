@@ -47,7 +47,7 @@ impl PullTask {
             self.bundle().advice.get_or_insert_default().held = Some(held_elsewhere(&counted));
             // If it has to wait, it counts again.
             (self.pulling().holdings, self.pulling().forecast) = (counted, Some(Holdings::new()));
-            self.refuse_unless_in_doubt(own.to_vec(), context);
+            self.refuse_unless_in_doubt(own.to_vec(), pullable, context);
             self.pulling().holdings.clear();
             return None;
         }

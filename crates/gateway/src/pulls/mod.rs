@@ -14,6 +14,7 @@ mod introducing;
 mod promises;
 mod quick;
 mod quota;
+mod recalling;
 mod sender;
 mod strangers;
 mod task;

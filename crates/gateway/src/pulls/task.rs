@@ -234,6 +234,9 @@ impl PullTask {
             self.round.suspects.extend(is_suspect.then_some(source));
             self.round.followed.extend(peers(ledger).contains(&partition).then_some(source));
         }
+        if needed == Closure::Confirmed && !self.round.suspects.is_empty() {
+            self.ask_about_pulled_units(&ledgers, context);
+        }
         // The base chain will name the other holders, which the validators look at.
         for ledger in ledgers {
             let is_served = |&source: &PartitionId| {
@@ -451,7 +454,7 @@ impl PullTask {
             Ask::Units(_) | Ask::Pools(_) => Step::Hear(ledger, ticket),
             Ask::Quota(pools) => Step::Count(ledger, pools.into_iter().map(|(pool, _)| pool).collect(), ticket),
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
-            Ask::Recall(..) => Step::HearRecall(ledger, ticket),
+            Ask::Recall(..) | Ask::RecallSome(..) => Step::HearRecall(ledger, ticket),
             Ask::Aliases(_) => return,
         };
         // All sources are asked before any is waited for.

@@ -13,6 +13,7 @@ use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
 
 use super::promises::Promises;
+use super::recalling::Recalls;
 use super::sender::Heard;
 use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step, holders};
@@ -166,11 +167,16 @@ impl PullTask {
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
                 self.pull(plan, &pullable, promises);
             }
-            Err(_) => self.refuse_unless_in_doubt(own, context),
+            Err(_) => self.refuse_unless_in_doubt(own, &pullable, context),
         }
     }
 
-    pub(super) fn refuse_unless_in_doubt(&mut self, mut own: Vec<Option<Units>>, context: &mut Context) {
+    pub(super) fn refuse_unless_in_doubt(
+        &mut self,
+        mut own: Vec<Option<Units>>,
+        pullable: &[(PartitionId, Supply)],
+        context: &mut Context,
+    ) {
         // Its block would blame the first pool that it doesn't know.
         if self.fetch_policies(|_| true, context) {
             return;
@@ -191,9 +197,12 @@ impl PullTask {
                 if sources.is_empty() {
                     continue;
                 }
-                match self.is_exhausted_in(&sources, (ledger, at), context) {
-                    true => surveyed.extend(sources.iter().filter(|source| !source.is_opened())),
-                    false => of_silent.push(at),
+                match self.surveyed_units(&sources, (ledger, at), context) {
+                    Some(free) => {
+                        unseen[at] = free;
+                        surveyed.extend(sources.iter().filter(|source| !source.is_opened()))
+                    }
+                    None => of_silent.push(at),
                 }
             }
         }
@@ -211,7 +220,8 @@ impl PullTask {
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         // With nowhere to pull from, the block's own search has the last word.
         let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();
-        if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() {
+        let recalls = self.plan_recalls(&silent, (&free, &headrooms), pullable, context);
+        if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() && recalls.is_none() {
             self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).chain(surveyed).collect();
             let is_capped = !(is_left_to_block || headrooms.is_empty())
                 && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
@@ -225,6 +235,7 @@ impl PullTask {
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);
         let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));
+        let unheard = unheard.chain(recalls.iter().flat_map(Recalls::holders));
         match (Vec::from_iter(unheard), verdict) {
             (unheard, _) if !unheard.is_empty() => self.doubt(Reason::Busy, unheard),
             (_, Err(reason)) => self.doubt(reason, []),
@@ -235,7 +246,7 @@ impl PullTask {
             return self.advise(true);
         }
         self.next_round(Step::SeekUnits);
-        self.recall_from(&silent, context);
+        recalls.into_iter().for_each(|recalls| self.recall(recalls, context));
         let may_confirm = |source: &_| self.round.followed.contains(source) && !self.round.suspects.contains(source);
         let visited = silent.into_iter().filter(|source| source.0 == home || may_confirm(source));
         let mut waits = Vec::from_iter(visited.map(|(source, ledger)| (source, Step::Confirm(ledger, 0))));
@@ -254,20 +265,15 @@ impl PullTask {
             || self.round.holders.get(&(ledger, pool)).is_none_or(|holders| holders.contains(&source))
     }
 
-    /// Has the base chains recall what validators have found for sale in these sources.
-    fn recall_from(&mut self, sources: &[(PartitionId, LedgerId)], context: &Context) {
-        for &(holder, ledger) in sources.iter().filter(|source| !self.round.followed.contains(source)) {
-            let Some((listings, sent)) = self.round.listings.get(&ledger) else { continue };
-            let is_due = |&pool: &_| holder.is_opened() && context.shared.surveys.take_recall(holder, (ledger, pool));
-            let pools = Vec::from_iter(listings.keys().copied().filter(is_due));
-            self.steps
-                .extend((!pools.is_empty()).then_some((sent.from, Step::Ask(ledger, Ask::Recall(holder, pools)))));
-        }
-    }
-
-    /// Whether the gateway can follow none of the `unseen` sources, and they are known to hide no free unit of the pool at this position.
-    fn is_exhausted_in(&mut self, unseen: &[PartitionId], (ledger, at): (LedgerId, usize), context: &Context) -> bool {
-        let PoolRef::Digest(digest) = self.bundle().pools[at] else { return false };
+    /// The free units of the pool at this position in the `unseen` sources, if the gateway can follow none of those and they are
+    /// known to hide no others.
+    fn surveyed_units(
+        &mut self,
+        unseen: &[PartitionId],
+        (ledger, at): (LedgerId, usize),
+        context: &Context,
+    ) -> Option<Units> {
+        let PoolRef::Digest(digest) = self.bundle().pools[at] else { return None };
         let (since, round) = (self.pulling().begun, &self.round);
         let is_unused = |source: PartitionId| source.is_opened() && !round.followed.contains(&(source, ledger));
         // One inquiry on the base chain serves the bookings of all partitions.
@@ -277,20 +283,17 @@ impl PullTask {
             context.shared.exclusions.want_inquiry(base);
         }
         if !unseen.iter().all(|&source| is_unused(source) || round.suspects.contains(&(source, ledger))) {
-            return false;
+            return None;
         }
         context.shared.surveys.want(base.unwrap_or(self.home), (ledger, digest));
         let transits = Vec::from_iter(round.transits.iter().filter(|(own, _)| *own == at).map(|&(_, transit)| transit));
         let seen = sources_of(ledger, &round.heard);
-        let looks = Looks {
-            since,
-            seen: &seen,
-            unseen,
-            transits: &transits,
-            received: &round.received,
-            counted: &Units::default(),
-        };
-        context.shared.surveys.complete(&looks, (ledger, digest), context.replica.sets().latest(ledger))
+        let (surveys, set) = (&context.shared.surveys, context.replica.sets().latest(ledger));
+        let free = unseen.iter().filter_map(|&holder| surveys.free((holder, (ledger, digest)), since, set));
+        let counted = free.fold(Units::default(), |all, one| all.union(&one));
+        let looks =
+            Looks { since, seen: &seen, unseen, transits: &transits, received: &round.received, counted: &counted };
+        surveys.complete(&looks, (ledger, digest), set).then_some(counted)
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.

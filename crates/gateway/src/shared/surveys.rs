@@ -18,9 +18,6 @@ pub type Pool = (LedgerId, PoolDigest);
 /// A booking that still waits by then has asked again.
 const LIFE: Duration = Duration::from_secs(10);
 
-/// A recall has brought its units home by then, or else the claims that kept them have run out.
-const RECALL_GAP: Duration = Duration::from_secs(1);
-
 /// A validator's last survey that found none of a pool's units in doubt.
 struct Witness {
     asked: Instant,
@@ -41,14 +38,9 @@ pub struct Surveys {
     /// By the partition whose validators are to be asked.
     wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
     heard: Mutex<BTreeMap<(PartitionId, Pool), Witnesses>>,
-    stocked: Mutex<BTreeMap<(PartitionId, Pool), Stock>>,
-}
-
-/// One validator's word will do for this, since a recall in vain does no harm.
-struct Stock {
-    /// When the last survey was asked for that found units for sale.
-    asked: Instant,
-    recalled: Option<Instant>,
+    /// When the last survey was asked for that found units to recall. One validator's word will do for this, since a recall
+    /// in vain does no harm.
+    stocked: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
 }
 
 /// What a booking or a check has seen of one pool `since` it began.
@@ -86,7 +78,7 @@ impl Surveys {
 
     pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
         self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
-        self.stocked.lock().retain(|_, stock| stock.asked.elapsed() < LIFE);
+        self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
     }
 
@@ -102,17 +94,14 @@ impl Surveys {
         }
         let mut stocked = self.stocked.lock();
         for &pool in survey.stocked.iter().filter_map(|&at| pools.get(usize::from(at))) {
-            let stock = stocked.entry((survey.partition, pool)).or_insert(Stock { asked, recalled: None });
-            stock.asked = asked.max(stock.asked);
+            stocked.entry((survey.partition, pool)).and_modify(|last| *last = asked.max(*last)).or_insert(asked);
         }
     }
 
-    /// Whether the caller is to recall a pool's units from a holder. One booking does so for all.
-    pub fn take_recall(&self, holder: PartitionId, pool: Pool) -> bool {
-        let mut stocked = self.stocked.lock();
-        let stock = stocked.get_mut(&(holder, pool));
-        let due = stock.filter(|stock| stock.recalled.is_none_or(|recalled| recalled + RECALL_GAP <= stock.asked));
-        due.map(|stock| stock.recalled = Some(Instant::now())).is_some()
+    /// The units of a pool that a recall may find in a holder, by the surveys `since` then.
+    pub fn recallable(&self, place: (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Units {
+        let is_stocked = || self.stocked.lock().get(&place).is_some_and(|&asked| asked >= since);
+        self.free(place, since, set).or_else(|| is_stocked().then(Units::every)).unwrap_or_default()
     }
 
     /// The units of a pool that a quorum has found for sale in a holder, `since` then.

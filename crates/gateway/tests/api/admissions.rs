@@ -114,9 +114,6 @@ fn no_ledger_denies_what_its_partner_may_have_admitted_in_a_cut() {
 #[test]
 fn a_partition_is_not_closed_to_an_account_that_the_partner_may_have_admitted_in_a_cut() {
     let cluster = admitted_in_a_cut();
-    let early = cluster.post("agency", ACCOUNT, &with(room_alone("in"), json!({"wait_ms": 4_000})));
-    assert_eq!((early.status, early.passed_over), (Status::Pending, vec![SHARED.into()]));
-    cluster.cut_off(&[]);
     assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("in")), "committed");
 }
 
@@ -163,18 +160,16 @@ fn so_is_one_whose_units_there_are_booked_until_more_are_stocked_there() {
 
     let more = json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "room", "units": "1", "partition": SHARED});
     cluster.commit(HOTEL, &more);
-    let later = cluster.post("agency", ACCOUNT, &with(room_alone("later"), json!({"wait_ms": 2_000})));
-    assert_eq!(later.status, Status::Pending);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("later")), "committed");
 }
 
-/// A known issue: the gateway is told only whether the closed partition has any free unit.
 #[test]
-#[should_panic(expected = "it waits for the dark partner")]
 fn so_is_a_booking_that_the_free_units_there_could_not_serve() {
     let cluster = admitted_in_a_cut();
     let legs = json!([{"ledger": "hotel", "pools": ["room"], "count": 11}]);
-    let outcome = cluster.post("agency", ACCOUNT, &with(room_alone("many"), json!({"legs": legs, "wait_ms": 3_000})));
-    assert_eq!(outcome.reason, Some(Reason::SoldOut), "it waits for the dark partner");
+    let many = with(room_alone("many"), json!({"legs": legs}));
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &many), "refused");
+    eventually("its reason", || cluster.post("agency", ACCOUNT, &many).reason == Some(Reason::SoldOut));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use chimera_ops::limits::{
     CLOSED_RANGES, IDENTITIES_MAX, KEY_BYTES_MAX, POOL_NAME, POOL_NAME_BYTES_MAX, POOLS, REASON,
 };
 use chimera_ops::wire::{Body, PoolDigest};
-use chimera_ops::{Lot, PoolRules, Reach, Units};
+use chimera_ops::{Lot, PoolRules, Reach, Units, Wanted};
 use chimera_types::{Alias, Epoch, Hash, Identity, LedgerId, PartitionId, Sets};
 
 use crate::channels::heads::ChannelHead;
@@ -108,6 +108,8 @@ pub enum Item {
     CatchUp(Ticket),
     /// Follows all that was missed.
     CaughtUp(Ticket),
+    /// These free units of shared pools are to go home.
+    Wanted(Wanted),
 }
 
 /// Where the news of a recovery's closure goes.
@@ -143,6 +145,7 @@ impl Item {
             }
             Item::Claim(.., claim) | Item::SpentClaim(.., claim) => claim.is_valid(),
             Item::Quota(.., news) => news.is_valid(),
+            Item::Wanted(wanted) => wanted.is_valid(),
             Item::Recall(pools) => POOLS.allows(pools.len()),
             Item::Kept(lot) | Item::Overruled(lot) => POOL_NAME.allows(lot.pool.len()),
             Item::Withheld(_, spread) if !spread.older.is_sorted_by(|a, b| a < b) => false,

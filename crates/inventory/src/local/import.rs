@@ -115,6 +115,7 @@ impl Import {
     pub fn work(&self) -> u64 {
         let weight = |item: &Item| match item {
             Item::Onward(.., claims) => 1 + claims.len() / 16,
+            Item::Wanted(wanted) => 1 + wanted.pools.len(),
             Item::Recall(pools) => 1 + pools.len(),
             Item::Revoke(pools, ..) => 1 + pools.len() / 16,
             Item::Quota(.., News::Yield(_, accounts)) => 1 + accounts.len() / 32,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Command, PoolDigest};
-use chimera_ops::{Ask, Author, CountQuery, Held, Need, Pull, Reason, Seniority, Units};
+use chimera_ops::{Ask, Author, CountQuery, Held, Need, Pull, Reason, Seniority, Units, Wanted};
 use chimera_types::Hash;
 
 use crate::local::{Local, Report};
@@ -79,6 +79,7 @@ impl Local<'_> {
                 return Ok(());
             }
             Ask::Recall(_, pools) => pools.len(),
+            Ask::RecallSome(_, all) => all.iter().map(Wanted::most).sum(),
         } as u64;
         summary.v2.pulls.age(now_ms);
         let wants_units = matches!(pull.ask, Ask::Units(_));
@@ -120,6 +121,7 @@ impl Local<'_> {
             }
             Ask::Aliases(_) => {}
             Ask::Recall(holder, pools) => self.side.recall_units(self.side.resolve(*holder), pools)?,
+            Ask::RecallSome(holder, all) => self.side.recall_wanted(self.side.resolve(*holder), all)?,
             // A repeat changes nothing, so there is no key to keep.
             Ask::Pools(pools) => {
                 self.side.tell_of_shared(pull.to, pools);

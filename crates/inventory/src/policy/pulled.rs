@@ -62,6 +62,10 @@ impl Pulled {
         self.pools.contains_key(&pool)
     }
 
+    pub fn get(&self, pool: u32) -> Option<&PulledUnits> {
+        self.pools.get(&pool)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

@@ -266,6 +266,10 @@ impl Inventory {
             .filter(|free| self.not_surely_booked(side, pool, now_ms).without(free).is_empty())
     }
 
+    pub fn has_unused_pulled_units(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
+        self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.unclaimed(pool, false).is_empty())
+    }
+
     pub fn has_units_for_sale(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
         self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.for_sale(pool).lowest(1).is_empty())
     }

@@ -55,6 +55,7 @@ impl Side {
             Item::Operators(identities) => Arc::make_mut(&mut self.summary.authority).operators = identities,
             Item::Close(lot, closes) => self.close(&lot, closes),
             Item::Withheld(lot, spread) => self.hear_of_withholding(&lot, &spread),
+            Item::Wanted(wanted) => self.give_up_wanted(&wanted),
             Item::Recall(pools) => pools.iter().for_each(|pool| self.heed_recall(pool)),
             Item::Left(has_left) if self.partition != self.base && self.summary.rules.opens_sides() => {
                 (self.summary.has_left, self.summary.next_to_leave) = (has_left, has_left.then_some(0));

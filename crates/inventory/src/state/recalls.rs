@@ -3,18 +3,20 @@
 //! The base chain can't tell which those are. So whenever the account asks it for quota, it *recalls* that from all but
 //! the one that needs it. A sealed account goes by an *alias*, the id of its seals.
 //!
-//! Units of shared pools are recalled too, but only from the holder that the account's gateway names.
+//! Units of shared pools are recalled too, but only from the holder that the account's gateway names, and only as many as
+//! its booking lacks.
 
 use std::collections::BTreeSet;
 
-use chimera_ops::Reason;
 use chimera_ops::wire::PoolDigest;
+use chimera_ops::{Reason, Units, Wanted};
 use chimera_types::{Hash, PartitionId};
 
 use crate::channels::Item;
 use crate::policy::pulled::{Look, PulledUnits};
 use crate::policy::quotas::{Cap, News, Share};
 use crate::policy::sealed::id_of;
+use crate::pools::work::RUNS_PER_WORK;
 use crate::state::side::Side;
 
 /// A recall is repeated after this long, since a partition may have had older rules, or no open round, at the last.
@@ -105,28 +107,77 @@ impl Side {
 /// Units.
 impl Side {
     pub fn recall_units(&mut self, holder: PartitionId, digests: &[PoolDigest]) -> Result<(), Reason> {
-        let is_held = |digest: &PoolDigest| {
-            self.pools.find(digest).is_some_and(|pool| self.is_shared(pool) && self.is_holder(holder, pool))
-        };
-        let held = Vec::from_iter(digests.iter().copied().filter(is_held));
-        if held.is_empty() {
+        let held = Vec::from_iter(digests.iter().copied().filter(|digest| self.is_shared_with(holder, digest)));
+        self.send_recalls(holder, Vec::from_iter((!held.is_empty()).then_some(Item::Recall(held))))
+    }
+
+    pub fn recall_wanted(&mut self, holder: PartitionId, all: &[Wanted]) -> Result<(), Reason> {
+        let held = all.iter().filter(|wanted| wanted.pools.iter().all(|digest| self.is_shared_with(holder, digest)));
+        self.send_recalls(holder, held.cloned().map(Item::Wanted).collect())
+    }
+
+    fn is_shared_with(&self, holder: PartitionId, digest: &PoolDigest) -> bool {
+        self.pools.find(digest).is_some_and(|pool| self.is_shared(pool) && self.is_holder(holder, pool))
+    }
+
+    fn send_recalls(&mut self, holder: PartitionId, items: Vec<Item>) -> Result<(), Reason> {
+        // Each takes a solo block there, and in so long an outage the free units come home anyway.
+        let wants_none = self.summary.v2.quotas.counts.without_pulls.contains_key(&holder);
+        if items.is_empty() {
             return Err(Reason::SoldOut);
-        } else if !self.may_grant_to(holder) {
+        } else if !self.may_grant_to(holder) || (wants_none && self.summary.rules.recalls_what_is_lacking()) {
             return Err(Reason::Busy);
         }
-        self.send(holder, &Item::Recall(held));
+        items.iter().for_each(|item| _ = self.send(holder, item));
         self.summary.v2.pulls.urgent_sends += 1;
         Ok(())
     }
 
     /// The free units count as [idle](crate::policy::pulled) from now on, but for those that a booking has just pulled.
     pub(super) fn heed_recall(&mut self, digest: &PoolDigest) {
-        let pool = self.pools.find(digest).filter(|_| self.partition != self.base);
-        let Some((pool, free)) = pool.and_then(|pool| Some((pool, self.shared_units(pool)?))) else { return };
-        let due_ms = self.pools.time_ms;
-        let idle = free.without(&self.summary.v2.pulls.barred(pool, None, None, due_ms).0);
+        let Some(pool) = self.recalled_pool(digest) else { return };
+        let idle = self.unclaimed(pool, !self.summary.rules.recalls_what_is_lacking());
+        self.make_idle(pool, idle);
+    }
+
+    /// The same for just these units. Those that the operator has placed in a partition of the genesis are kept for the
+    /// accounts that it admits, unless a partner is silent and can't say who those are.
+    pub(super) fn give_up_wanted(&mut self, Wanted { pools, count, among }: &Wanted) {
+        self.discourage_pulls(self.base);
+        let Some(pools) = pools.iter().map(|digest| self.recalled_pool(digest)).collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        let (mut open, mut idle) = (among.clone(), Vec::new());
+        for &pool in &pools {
+            let free = self.unclaimed(pool, self.partition.is_opened() || self.is_solo);
+            let look = self.summary.pulled.get(pool).and_then(|units| units.look.as_ref());
+            // Those that another booking has recalled are about to leave.
+            let due = look.filter(|look| look.due_ms <= self.pools.time_ms).map(|look| look.idle.clone());
+            open = open.intersection(&free.without(&self.released_above(pool, 0)).without(&due.unwrap_or_default()));
+            idle.push(look.map(|look| look.idle.intersection(&free)).unwrap_or_default());
+            self.pools.work += (free.runs().len() / RUNS_PER_WORK) as u64;
+        }
+        let chosen = open.lowest((*count).into());
+        for (pool, idle) in pools.into_iter().zip(idle).filter(|_| !chosen.is_empty()) {
+            self.make_idle(pool, idle.union(&chosen));
+        }
+    }
+
+    fn recalled_pool(&self, digest: &PoolDigest) -> Option<u32> {
+        self.pools.find(digest).filter(|&pool| self.partition != self.base && self.is_shared(pool))
+    }
+
+    /// The free units that no booking has just pulled, `with_placed` ones or without.
+    pub fn unclaimed(&self, pool: u32, with_placed: bool) -> Units {
+        let claimed = self.summary.v2.pulls.barred(pool, None, None, self.pools.time_ms).0;
+        let free = self.units_for_sale(pool).without(&claimed);
+        let pulled = || self.summary.pulled.get(pool).map(|units| units.all.intersection(&free)).unwrap_or_default();
+        if with_placed { free } else { pulled() }
+    }
+
+    fn make_idle(&mut self, pool: u32, idle: Units) {
         if !idle.is_empty() {
-            let all = self.summary.pulled.take(pool).all.union(&idle);
+            let (all, due_ms) = (self.summary.pulled.take(pool).all.union(&idle), self.pools.time_ms);
             self.summary.pulled.put(pool, PulledUnits { all, look: Some(Look { due_ms, idle }) });
         }
     }

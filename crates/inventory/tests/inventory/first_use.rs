@@ -419,3 +419,19 @@ fn only_its_own_validator_can_have_a_base_chain_accept_an_invitation_of_an_allow
     base.commit(vec![entry.clone()]);
     assert_eq!((base.app.sides(), base.app.admit(&entry)), (vec![(pair(), 0)], Err(Rejection::Stale)));
 }
+
+#[test]
+fn a_recall_takes_only_the_placed_units_that_it_asks_for() {
+    let mut market = Market::new();
+    (0..2).for_each(|_| assert_eq!(market.move_seats("air"), None));
+    let (base, seats) = (NETWORK.base_chain(AIR), vec![PoolDigest::of("seat")]);
+    let mut placed_after = |ask| {
+        assert_eq!(market.pull_to(base, AIR, acme(), ask), None);
+        market.pair.pool(AIR, "seat")[0].clone()
+    };
+    assert_eq!(placed_after(Ask::Recall(pair(), seats.clone())), "0-3");
+    let wanted =
+        |among: &[u16]| vec![Wanted { pools: seats.clone(), count: 1, among: among.iter().copied().collect() }];
+    assert_eq!(placed_after(Ask::RecallSome(pair(), wanted(&[9]))), "0-3");
+    assert_eq!(placed_after(Ask::RecallSome(pair(), wanted(&[2, 3, 9]))), "0-1,3");
+}

@@ -1,7 +1,7 @@
 //! Pulled units that nobody uses go home.
 
-use chimera_ops::wire::PoolDigest;
-use chimera_ops::{Ask, Reason, Status};
+use chimera_ops::wire::{Command, PoolDigest};
+use chimera_ops::{Ask, Reason, Status, Units, Wanted};
 use chimera_types::{Application, Rules};
 use serde_json::json;
 
@@ -129,6 +129,41 @@ fn a_solo_ledger_sends_home_all_but_the_units_that_a_merge_may_give_back() {
     (0..2).for_each(|_| _ = world.main().commit(vec![]));
     wait(&mut world, 60_000);
     assert_eq!(world.main().pool(HOTEL, "room"), ["", "0-2", ""]);
+}
+
+pub fn recall(world: &mut World, key: &str, count: u8) -> Command {
+    let wanted = Wanted { pools: vec![PoolDigest::of("room")], count, among: Units::every() };
+    let (holder, now_ms) = (world.main().id, world.chain("hotel").time_ms);
+    pull(key, "hotel", now_ms, Ask::RecallSome(holder, vec![wanted]))
+}
+
+#[test]
+fn a_recall_brings_pulled_units_home_that_short_holds_keep_in_use_and_no_placed_ones() {
+    let mut world = world();
+    pull_all(&mut world, "p");
+    for round in 0..12 {
+        book(&mut world, with(trip(&round.to_string(), 6), "hold_ms", 1));
+        wait(&mut world, 1_000);
+    }
+    assert_eq!(free(&mut world), ["0-5", ""]);
+    let command = recall(&mut world, "r", 6);
+    assert_eq!(send(&mut world, "hotel", command), None);
+    wait(&mut world, 0);
+    assert_eq!(free(&mut world), ["0-1", "2-5"]);
+}
+
+#[test]
+fn while_the_partner_is_silent_each_recall_takes_its_own_placed_unit() {
+    let mut world = world();
+    world.stock("hotel", "room", "6-7", "hotel+rail");
+    let commands = ["r", "s"].map(|key| recall(&mut world, key, 1));
+    let base = world.chain("hotel");
+    let entry = batch(base, &commands);
+    base.commit(vec![entry]);
+    let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+    world.main().solo(HOTEL, imports);
+    world.deliver("hotel+rail", "hotel");
+    assert_eq!(free(&mut world), ["6-7", "0-5"]);
 }
 
 #[test]

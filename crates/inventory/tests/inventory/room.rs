@@ -329,6 +329,22 @@ fn in_a_long_outage_every_account_can_use_all_of_its_cap_and_no_more_without_a_p
 }
 
 #[test]
+fn no_account_can_use_up_the_quota_with_recalls_of_units() {
+    let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    let start = world.main().blocks.len();
+    for key in 0..200 {
+        let ask = crate::homing::recall(&mut world, &key.to_string(), 1);
+        let base = world.chain("hotel");
+        base.commit(vec![batch(base, &[ask])]);
+        carry_alone(&mut world);
+    }
+    let chain = world.main();
+    let made = (chain.blocks.len() - start) as u64;
+    assert!(made * (5 << 10) < chain.app.config.quota_bytes / 2, "{made} blocks");
+}
+
+#[test]
 fn no_account_can_use_up_the_quota_with_recalls() {
     let mut world = stocked_with_room(SIDE_BYTES_DEFAULT, 10);
     set_rules(&mut world, &["room"], json!({"max_per_account": 8}));

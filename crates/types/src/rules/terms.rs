@@ -33,4 +33,10 @@ impl Rules {
     pub fn keeps_last_terms(self) -> bool {
         self >= Rules::V5
     }
+
+    /// A recall says what its booking lacks, and can reach a partition of the genesis. Before, it sent all free units of its
+    /// pools home, also those that the operator had placed.
+    pub fn recalls_what_is_lacking(self) -> bool {
+        self >= Rules::V5
+    }
 }

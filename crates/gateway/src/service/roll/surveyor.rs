@@ -1,6 +1,6 @@
 //! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which of the
 //! shared pools that it asks about have no free units there. Of an opened partition it always tells which are free, since a
-//! gateway follows only those that its account has used.
+//! gateway follows only those that its account has used. Of any other it tells only which pools have pulled units to spare.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,9 @@ impl Surveyor {
         });
         self.requests.retain(|_, request| (here.is_opened() || self.unanswered.is_some()) && now_ms < request.until_ms);
         for (origin, (number, pools)) in shared.hearings.pools.take(here) {
+            if !here.is_opened() {
+                tell_of_pulled_units(origin, (number, &pools), context);
+            }
             let rests = here.is_opened() && context.replica.is_joint() && context.replica.undisturbed_since().is_some();
             let barrier = (!rests).then(|| context.replica.begin_read());
             self.unanswered = self.unanswered.or(barrier.zip(Some(now_ms)));
@@ -60,6 +63,20 @@ impl Surveyor {
     }
 }
 
+/// This needs no fresh read, since it only prompts a recall. So it comes before the word that the partition is closed.
+fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Pool)]), context: &Context) {
+    let (app, shared, partition) = (context.replica.app(), context.shared, context.partition);
+    let survey = |&ledger| {
+        let own = pools.iter().filter(|(_, (own, pool))| *own == ledger && app.has_unused_pulled_units(ledger, pool));
+        let (stocked, (free, channels)) = (Vec::from_iter(own.map(|&(at, _)| at)), Default::default());
+        (!stocked.is_empty()).then_some(Survey { number, partition, ledger, dormant_in: None, free, stocked, channels })
+    };
+    let surveys = Vec::from_iter(context.ledgers().iter().filter_map(survey));
+    if !surveys.is_empty() {
+        shared.hearings.surveys.post(home, (caller, partition), surveys, shared.node());
+    }
+}
+
 impl Request {
     /// One survey for each ledger that it asks about, once this validator is up to date with those.
     fn answer(&self, context: &Context) -> Option<Vec<Survey>> {
@@ -72,8 +89,7 @@ impl Request {
                 runs_left = runs_left.checked_sub(units.runs().len())?;
                 Some((at, units))
             });
-            let stocked =
-                pools.filter(|(_, pool)| context.partition.is_opened() && app.has_units_for_sale(ledger, pool));
+            let stocked = pools.filter(|(_, pool)| app.has_units_for_sale(ledger, pool));
             let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
             Survey {
                 number: self.number,

@@ -1,0 +1,98 @@
+//! A booking has the base chain recall what it lacks from the holders where its account can't pull.
+//!
+//! Validators say what those have, and a later round finds the units on the base chain. A partition that is closed to the
+//! account gives back only pulled units, which a rival could otherwise keep there by using them now and then.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use chimera_inventory::{Headrooms, Supply, plan};
+use chimera_ops::wire::{PoolDigest, PoolRef};
+use chimera_ops::{Ask, Need, Units, Wanted};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::sender::DARK_AFTER_MS;
+use super::task::{PullTask, Step};
+use crate::view::Context;
+
+/// A recall has brought its units home by then, or else the claims that kept them have run out.
+const RECALL_GAP: Duration = Duration::from_secs(1);
+
+/// What would serve a booking, by holder and ledger.
+pub(super) struct Recalls(BTreeMap<(PartitionId, LedgerId), Vec<Wanted>>);
+
+impl Recalls {
+    pub fn holders(&self) -> impl Iterator<Item = PartitionId> {
+        self.0.keys().map(|&(holder, _)| holder)
+    }
+}
+
+impl PullTask {
+    /// At home: has the inquiry about closed partitions name the booking's shared pools.
+    pub(super) fn ask_about_pulled_units(&mut self, ledgers: &[LedgerId], context: &Context) {
+        for &ledger in ledgers {
+            for (_, pool) in self.shared_pools(ledger, context) {
+                context.shared.surveys.want(self.home, (ledger, pool));
+            }
+        }
+    }
+
+    /// At home: each with its position.
+    fn shared_pools(&mut self, ledger: LedgerId, context: &Context) -> Vec<(usize, PoolDigest)> {
+        let bundle = &*self.bundle();
+        let digest = |at: usize| if let PoolRef::Digest(pool) = bundle.pools[at] { Some((at, pool)) } else { None };
+        context.replica.app().shared_pools(bundle, ledger).into_iter().filter_map(digest).collect()
+    }
+
+    /// At home: what the booking needs of the `silent` and closed sources besides the `pullable` units, if that may serve it.
+    ///
+    /// A closed partition owes the account nothing, and one faulty validator can say that it has units. So a refusal waits
+    /// for those no longer than a round waits for any source.
+    pub(super) fn plan_recalls(
+        &mut self,
+        silent: &[(PartitionId, LedgerId)],
+        own: (&[Option<Units>], &Headrooms<PoolDigest>),
+        pullable: &[(PartitionId, Supply)],
+        context: &Context,
+    ) -> Option<Recalls> {
+        let (since, recalled) = (self.pulling().begun, self.pulling().recalled);
+        let is_patient = recalled.is_none_or(|[first, _]| first.elapsed() < Duration::from_millis(DARK_AFTER_MS));
+        let round = &self.round;
+        let unfollowed =
+            silent.iter().filter(|source| !round.followed.contains(source) || round.suspects.contains(source));
+        let holders = Vec::from_iter(unfollowed.chain(round.closed.iter().filter(|_| is_patient)).copied());
+        let mut supplies = BTreeMap::<_, Supply>::new();
+        for (holder, ledger) in holders {
+            let set = context.replica.sets().latest(ledger);
+            for (at, pool) in self.shared_pools(ledger, context) {
+                let units = context.shared.surveys.recallable((holder, (ledger, pool)), since, set);
+                if !units.is_empty() {
+                    supplies.entry(holder).or_insert_with(|| vec![Units::default(); own.0.len()])[at] = units;
+                }
+            }
+        }
+        supplies.first_key_value()?;
+        let all = Vec::from_iter(pullable.iter().cloned().chain(supplies.clone()));
+        let attempt = if recalled.is_some() { self.pulling().rounds } else { 0 };
+        let needs = plan(self.bundle(), own, &all, attempt).ok()?.into_iter();
+        let needs = needs.filter(|((source, _), _)| supplies.contains_key(source));
+        Some(Recalls(
+            needs.map(|(source, needs)| (source, needs.iter().filter_map(Need::first_choice).collect())).collect(),
+        ))
+    }
+
+    /// Lays out the steps of these recalls, unless the last ones may be under way.
+    pub(super) fn recall(&mut self, Recalls(all): Recalls, context: &Context) {
+        let (recalled, now) = (&mut self.pulling().recalled, Instant::now());
+        if recalled.is_some_and(|[_, last]| now < last + RECALL_GAP) {
+            return;
+        }
+        *recalled = Some([recalled.map_or(now, |[first, _]| first), now]);
+        for ((holder, ledger), wanted) in all {
+            let base = context.network.base_chain(ledger);
+            if self.round.listings.contains_key(&ledger) {
+                self.steps.push((base, Step::Ask(ledger, Ask::RecallSome(holder, wanted))));
+            }
+        }
+    }
+}
