@@ -1,12 +1,12 @@
 //! Copies a validator's data directory so that the copy is safe to restore, and an archive's while it runs.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::{Audit, Reach};
-use chimera_store::Store;
+use chimera_store::{FolderLock, Store};
 use chimera_types::{Height, LedgerId, Network, PartitionId, SetId, Sets};
 
 use crate::data_dir::{self, ADDITIONS, DataDir};
@@ -18,6 +18,8 @@ use crate::{Config, PermitFile, files, journals, partners, read_key, read_networ
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
 const PASSES_MAX: usize = 8;
+/// An unfinished copy has this file, which is locked while its command runs.
+const COPYING: &str = ".copying";
 
 /// What to do about damage that a copy turns out to have.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,7 +56,9 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     let is_own = |own: &_| served.contains(own) && source.has_joined(*own);
     let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(is_own);
     let births = Sides::open(from, false)?.births;
-    let due = allowed.into_iter().filter(has_run).chain(births.logged());
+    let is_served = |id: &PartitionId| id.is_opened() || allowed.contains(id);
+    let voted = Vec::from_iter(births.logged().filter(is_served));
+    let due = allowed.iter().copied().filter(has_run).chain(voted.iter().copied());
     on_damage.judge(find_absent(from, due, &partitions, &network)?)?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
     for partition in partitions {
@@ -69,6 +73,9 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
         on_damage.judge((!copy.complete_logs()?).then(|| "a journal is damaged or missing".into()))?;
         on_damage.judge(find_partners_damage(partial)?)?;
         for partition in copy.partitions()? {
+            // Until its journal was carried out, a young log may have had no file.
+            let is_gone = voted.contains(&partition) && Store::open_read_only(&copy.store_path(partition))?.is_new();
+            on_damage.judge(is_gone.then(|| lost_log(&network, partition)))?;
             on_damage.judge(find_damage(partial, &network, partition, &served)?)?;
             // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
             (0..2).try_for_each(|_| copy.mark_lost(partition))?;
@@ -148,10 +155,14 @@ fn find_absent(
         if !found.contains(&partition) {
             return Ok(Some(format!("the folder of {name} is missing")));
         } else if data_dir::names_in(&data_dir::store_in(disk, network, partition))?.is_empty() {
-            return Ok(Some(format!("the folder of {name} has lost its log")));
+            return Ok(Some(lost_log(network, partition)));
         }
     }
     Ok(None)
+}
+
+fn lost_log(network: &Network, partition: PartitionId) -> String {
+    format!("the folder of {} has lost its log", network.partition_name(partition))
 }
 
 /// Reads back the base handovers of the ledgers whose chains the process doesn't run.
@@ -163,7 +174,7 @@ fn find_partners_damage(copy: &Path) -> Result<Option<String>> {
 /// Reads back a partition's log, its snapshot and its handovers: all of the `own` ledgers', and others' since that snapshot.
 fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[LedgerId]) -> Result<Option<String>> {
     let store = data_dir::store_in(copy, network, partition);
-    let Audit { gaps, pieces, anchors } = Audit::of(&mut Store::open_read_only(&store)?)?;
+    let Audit { gaps, pieces, anchors, openings } = Audit::of(&mut Store::open_read_only(&store)?)?;
     let found = |what| format!("{what} of {} is damaged or missing", network.partition_name(partition));
     if gaps > 0 || pieces > 0 {
         return Ok(Some(found(if gaps > 0 { "a part of the log" } else { "a piece of the snapshot" })));
@@ -173,7 +184,10 @@ fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[Le
         let anchor = anchors.iter().find(|id| id.ledger == ledger).map_or(0, |id| id.epoch);
         let held = epochs_in(&handovers, ledger)?;
         // An opened partition's first set is in its log.
-        let first = (!partition.is_opened()).then(|| network.first_set(partition, ledger).id.next().epoch);
+        let first = match partition.is_opened() {
+            true => openings.iter().find(|id| id.ledger == ledger).map(|id| id.next().epoch),
+            false => Some(network.first_set(partition, ledger).id.next().epoch),
+        };
         let last = held.last().copied().max(first.map(|_| anchor));
         let needed: Box<dyn Iterator<Item = _>> = match first.or(held.first().copied()).zip(last) {
             Some((first, last)) if own.contains(&ledger) => Box::new(first..=last),
@@ -192,21 +206,30 @@ fn find_damage(copy: &Path, network: &Network, partition: PartitionId, own: &[Le
 
 /// Has `fill` make the copy, which takes its name only once that has succeeded.
 fn make_copy<T>(config: &Config, to: &Path, fill: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
-    let partial = partial_name(config, to)?;
+    ensure!(!to.exists(), "{} exists already", to.display());
+    let partial = to.with_added_extension("partial");
+    let inside = std::path::absolute(&partial)?.starts_with(std::path::absolute(&config.data_dir)?);
+    ensure!(!inside, "{} is in the data directory", partial.display());
+    let _lock = claim(&partial).with_context(|| format!("cannot make the copy in {}", partial.display()))?;
     // A job that runs by itself must be able to try again.
     let made = fill(&partial).inspect_err(|_| drop(std::fs::remove_dir_all(&partial)))?;
     File::open(&partial)?.sync_all()?;
     std::fs::rename(partial, to).with_context(|| format!("cannot make {}", to.display()))?;
+    files::remove(&to.join(COPYING))?;
     Ok(files::sync_name(to).map(|()| made)?)
 }
 
-/// Where a copy is made, until it is whole.
-fn partial_name(config: &Config, to: &Path) -> Result<PathBuf> {
-    ensure!(!to.exists(), "{} exists already", to.display());
-    let partial = to.with_added_extension("partial");
-    let inside = std::path::absolute(&partial)?.starts_with(std::path::absolute(&config.data_dir)?);
-    ensure!(!inside && !partial.exists(), "{} is in the way, or in the data directory", partial.display());
-    Ok(partial)
+/// Makes the folder for a copy, or empties the one that a killed command has left.
+fn claim(partial: &Path) -> Result<FolderLock> {
+    chimera_store::create_durably(partial)?;
+    let names = data_dir::names_in(partial)?;
+    ensure!(names.is_empty() || names.iter().any(|name| name == COPYING), "it is in the way");
+    let mark = File::options().create(true).append(true).open(partial.join(COPYING))?;
+    let lock = FolderLock::take(mark).context("another copy is being made there")?;
+    for path in data_dir::names_in(partial)?.into_iter().filter(|name| name != COPYING).map(|name| partial.join(name)) {
+        if path.symlink_metadata()?.is_dir() { std::fs::remove_dir_all(path)? } else { std::fs::remove_file(path)? }
+    }
+    Ok(lock)
 }
 
 /// Copies a folder, if there is one, with all that it holds.

@@ -124,9 +124,9 @@ impl Births {
         self.former_sets(side).map(|set| set.id.ledger).filter(is_unknown).count() == 0
     }
 
-    /// A vote has been synced to the partition's log. Returns whether the record has changed.
+    /// A vote has been synced to the partition's log, which backups must then have. Returns whether the record has changed.
     pub fn note_vote(&mut self, partition: PartitionId) -> bool {
-        partition.is_opened() && self.record.logged.insert(partition)
+        self.record.logged.insert(partition)
     }
 
     /// Comes after the standings of all the sides that the base chain lists. Returns whether the record has changed.

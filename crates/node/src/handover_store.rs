@@ -124,11 +124,13 @@ impl DiskHandovers {
         DiskHandovers { has_snapshots: false, ..self }
     }
 
-    /// Each ledger's newest step, unless that is damaged.
+    /// Each ledger's newest step that isn't damaged.
     pub fn newest(&self) -> Result<Vec<Step>> {
-        let last = |(&ledger, kept): (_, &LedgerArchive)| Some(SetId { ledger, epoch: kept.held.last()?.end - 1 });
-        let ids: Vec<_> = self.ledgers.lock().iter().filter_map(last).collect();
-        ids.into_iter().filter_map(|id| self.load(id).transpose()).collect()
+        let last = |ledger| Some(SetId { ledger, epoch: self.ledgers.lock().get(&ledger)?.held.last()?.end - 1 });
+        // One that fails to load isn't held any more.
+        let newest = |ledger| std::iter::from_fn(|| last(ledger)).find_map(|id| self.load(id).transpose());
+        let ledgers = Vec::from_iter(self.ledgers.lock().keys().copied());
+        ledgers.into_iter().filter_map(newest).collect()
     }
 
     /// Notes the sets of the replica's snapshot. Nothing is dropped before the first call.
@@ -297,6 +299,15 @@ mod tests {
             Quorum { statement, signers: Default::default(), signature: Aggregate([0; 48]), enclosed: Vec::new() };
         let handover = Handover { set: set.into(), header: Header { draft, results }, decision };
         Step { handover: handover.into(), before: Hash::ZERO, milestone: Hash::ZERO }
+    }
+
+    #[test]
+    fn the_newest_whole_step_stands_in_for_damaged_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = DiskHandovers::open(folder.path().into(), [0].into(), 5 * BLOCK_BYTES, Arc::default()).unwrap();
+        (1..5).for_each(|epoch| store.put(&step(0, epoch)));
+        (3..5).for_each(|epoch| std::fs::write(file_of(folder.path(), SetId { ledger: 0, epoch }), "junk").unwrap());
+        assert_eq!(store.newest().unwrap(), [step(0, 2)]);
     }
 
     #[test]

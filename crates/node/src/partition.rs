@@ -338,7 +338,7 @@ impl<H: Hook> Partition<H> {
         }
         if !self.has_cleared_former && has_started(replica) {
             self.has_cleared_former = true;
-            former().clear(replica.app().known_cuts(None).count > 0)?;
+            former().clear(replica.app().has_been_cut())?;
         }
         Ok(())
     }

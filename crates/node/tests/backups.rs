@@ -146,3 +146,34 @@ fn a_partners_damaged_handover_fails_every_copy() {
         assert!(refusal.contains("(remove partners/7/0/1)"), "{refusal}");
     }
 }
+
+#[test]
+fn a_folder_that_has_kept_only_its_owners_name_fails_the_backup() {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    let config = cluster.config(0);
+    let has_voted_in_all = |bytes: Vec<u8>| Births::open(Some(&bytes), true).logged().count() == 3;
+    eventually("the record", || std::fs::read(config.data_dir.join("births")).is_ok_and(has_voted_in_all));
+    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    let files = contents(&config.data_dir.join("hotel.store"));
+    files.keys().filter(|file| !file.ends_with("owner.toml")).try_for_each(std::fs::remove_file).unwrap();
+    let refusal = back_up(&config, &cluster.dir.path().join("backup"), OnDamage::Fail).unwrap_err().to_string();
+    assert!(refusal.contains("the folder of hotel has lost its log"), "{refusal}");
+}
+
+#[test]
+fn what_a_killed_backup_has_left_bars_no_other_and_nothing_else_is_removed() {
+    let mut cluster = Cluster::new(&[0], &[0]);
+    cluster.start_first(0);
+    cluster.stop(0);
+    let (config, backup) = (cluster.config(0), cluster.dir.path().join("backup"));
+    let partial = backup.with_extension("partial");
+    std::fs::create_dir(&partial).unwrap();
+    std::fs::write(partial.join("notes"), "mine").unwrap();
+    assert!(back_up(&config, &backup, OnDamage::Fail).is_err());
+    let running = std::fs::File::create(partial.join(".copying")).unwrap();
+    running.lock().unwrap();
+    assert!(back_up(&config, &backup, OnDamage::Fail).is_err() && partial.join("notes").exists());
+    running.unlock().unwrap();
+    back_up(&config, &backup, OnDamage::Fail).unwrap();
+    assert!(["notes", ".copying"].iter().all(|name| !backup.join(name).exists()));
+}

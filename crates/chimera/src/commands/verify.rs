@@ -12,7 +12,7 @@ use chimera_ops::{
     Assurance, Author, Booking, BookingState, Certificate, Consistency, Effect, Expected, Operation, Outcome,
     ReadAccount, ReadBooking, Request, VerifyError,
 };
-use chimera_types::{Evidence, ProofError};
+use chimera_types::{Evidence, ProofError, Sets};
 use serde_json::{Map, Value, json};
 
 use super::bookings::read_request;
@@ -59,10 +59,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         let fetched = fetch_sets(source, file).await;
         let mut verdict = fetched.and(basis).and_then(|(verifier, request)| {
             let expected = request.as_ref().map(Expected::from).unwrap_or_default();
-            check(file, Expected { account: args.account.as_deref(), ..expected }, verifier)
+            check(file, Expected { account: args.account.as_deref(), ..expected }, verifier, source.is_some())
         });
-        if let (Ok(verified), Some(connection)) = (&mut verdict, connection.as_ref().filter(|_| args.current)) {
-            match verified.ask_network(connection, args.ledger.as_deref()).await {
+        let asks = args.current || verdict.as_ref().is_ok_and(|verified| verified.is_dropped);
+        if let (Ok(verified), Some(connection)) = (&mut verdict, source.filter(|_| asks)) {
+            let answer = verified.ask_network(connection, args.ledger.as_deref()).await;
+            match verified.ensure_restored(answer) {
                 Ok(code) => codes.extend(code),
                 Err(error) => verdict = Err(error),
             }
@@ -110,9 +112,22 @@ struct Verified {
     json: Value,
     /// The outcome, if it is a booking that was committed.
     booking: Option<Outcome>,
+    /// Its block lies beyond the end of its signers' epoch, so it counts only if a recovery has restored the booking.
+    is_dropped: bool,
 }
 
 impl Verified {
+    /// Takes the result of [`Verified::ask_network`].
+    fn ensure_restored(&self, answer: Result<Option<u8>>) -> Result<Option<u8>> {
+        const DROPPED: &str =
+            "a recovery has dropped its block, and the network doesn't show that the booking stands so";
+        if self.is_dropped {
+            ensure!(answer.context(DROPPED)?.is_none(), DROPPED);
+            return Ok(None);
+        }
+        answer
+    }
+
     /// Adds what has become of the booking. Returns an exit code, unless it stands with the units of its certificate.
     async fn ask_network(&mut self, connection: &Connection, ledger: Option<&str>) -> Result<Option<u8>> {
         let outcome = self.booking.as_ref().context("--current takes the outcome of a booking that was committed")?;
@@ -174,7 +189,8 @@ impl Verified {
     }
 }
 
-fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verified> {
+/// It passes a certificate of a dropped block only if the caller `may_ask` the network.
+fn check(file: &Path, expected: Expected, verifier: &Verifier, may_ask: bool) -> Result<Verified> {
     let text = files::read_text(file)?;
     let fields: Map<String, Value> = files::parse_json(&text, file)?;
     if fields.contains_key("offender") {
@@ -183,23 +199,32 @@ fn check(file: &Path, expected: Expected, verifier: &Verifier) -> Result<Verifie
             "the file is evidence, which answers no operation"
         );
         let text = check_evidence(&files::parse_json(&text, file)?, verifier)?;
-        return Ok(Verified { text, json: json!({ "valid": true }), booking: None });
+        return Ok(Verified { text, json: json!({ "valid": true }), booking: None, is_dropped: false });
     }
     let outcome = Outcome::parse_exact(&text).with_context(|| format!("cannot understand {}", file.display()))?;
-    check_outcome(&outcome, expected, verifier)
+    check_outcome(&outcome, expected, verifier, may_ask)
 }
 
-fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Result<Verified> {
+/// Whether the outcome would verify if the sets that have signed it had never handed over.
+fn was_certified(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> Option<()> {
+    let draft = &outcome.certificate.as_ref()?.proof.as_ref()?.header.draft;
+    let known = verifier.sets(draft.partition);
+    let signers = known.ledgers().iter().map(|&ledger| known.get(draft.link(ledger)?.set)).collect::<Option<_>>()?;
+    chimera_ops::verify(outcome, expected, &Sets::starting(known.network().clone(), draft.partition, signers)).ok()
+}
+
+fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier, may_ask: bool) -> Result<Verified> {
     let network = verifier.network();
     let name = outcome.partition.as_deref().context("the outcome names no partition")?;
     network.combination_named(name).with_context(|| {
         format!("this network has no partition {name:?}; install its charters, or give --sets or --fetch")
     })?;
-    match verifier.check(outcome, expected) {
+    let is_dropped = match verifier.check(outcome, expected) {
         Err(error @ VerifyError::Proof(ProofError::UnknownSet(_) | ProofError::ForgottenSet(_))) => {
             bail!("{error}; give --sets or --fetch")
         }
-        verdict => verdict?,
+        Err(VerifyError::Proof(_)) if may_ask && was_certified(outcome, expected, verifier).is_some() => true,
+        verdict => verdict.map(|()| false)?,
     };
     let certificate = outcome.certificate.as_ref().context("it has no certificate")?;
     let time_ms =
@@ -221,6 +246,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
         format!("It answers {what} of the {role} {}, in a block of {time}.", printable(author)),
         describe(outcome),
     ];
+    lines.extend(is_dropped.then(|| "A recovery has dropped that block, and has restored the booking.".into()));
     let mut retired = Vec::new();
     for set in verifier.retired(certificate) {
         let (ledger, epoch) = (&network.ledger(set.ledger).name, set.epoch);
@@ -234,7 +260,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier) -> 
         "valid": true, "author": { role: author }, "op": kind, "time_ms": time_ms, "assurance": assurance, "retired": retired,
     });
     let booking = (role == "account" && !outcome.holds.is_empty() && kind != Some("attest")).then(|| outcome.clone());
-    Ok(Verified { text: lines.join("\n"), json, booking })
+    Ok(Verified { text: lines.join("\n"), json, booking, is_dropped })
 }
 
 /// A certificate of format 1 has only its operation's digest, but most outcomes can come from just one kind.

@@ -125,6 +125,8 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     }
     // The recovery is still needed if a chain that had stopped is where the approved plan saw it.
     let is_needed = own.values().zip(&headers).any(|(part, header)| part.is_stuck() && header.is_ok());
+    // One for late evidence needs no chain to have stopped.
+    let is_needed = is_needed || (!plan.restored.is_empty() && plan.parts.values().all(|part| !part.is_stuck()));
     if is_needed && !plan.is_preliminary && headers.iter().any(Result::is_err) && halt_moving_chains(&runner, plan)? {
         runner.stop()?;
         bail!(

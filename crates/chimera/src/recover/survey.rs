@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_gateway::ValidatorConfig;
-use chimera_inventory::{Audit, Census, Refutation, Repair, Restoration};
+use chimera_inventory::{Audit, Census, Facts, Refutation, Repair, Restoration};
 use chimera_node::{Existing, Replica, Shown, read_network_of};
 use chimera_types::{
     BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
@@ -329,7 +329,13 @@ pub fn plan(
         let gathered = Edges::of(ledger, parts()).gather(&runner, &sources)?;
         let shown = parts().map(|(&partition, part)| (partition, part, gathered.1[&partition].refutation));
         let refuted = Vec::from_iter(shown.filter(|(_, part, refutation)| part.is_refuted_by(*refutation)));
-        if refuted.is_empty() {
+        // Its units may be on sale anywhere, so all go off sale as if no disk were intact.
+        if trusts_witnesses && parts().any(|(at, part)| part.is_witnessed() && gathered.1[at].has_late_booking()) {
+            println!(
+                "The evidence proves bookings that an earlier recovery has lost, so the plan counts on no witness.\n"
+            );
+            trusts_witnesses = false;
+        } else if refuted.is_empty() {
             break (found, gathered);
         }
         for (partition, part, refutation) in refuted {
@@ -367,7 +373,7 @@ pub fn plan(
     let answers = |finding: &Finding| is_quorum(&finding.part.set, |validator| !unheard.contains(validator));
     ensure!(findings.values().all(answers), "no quorum of {name} answers; start its validators first");
     ensure!(
-        findings.values().any(|finding| finding.part.is_stuck()),
+        findings.values().any(|finding| finding.part.is_stuck()) || facts.values().any(Facts::has_late_booking),
         "a quorum of {name} has intact disks, so it needs no recovery"
     );
     if !is_preliminary {

@@ -6,6 +6,7 @@ mod backups;
 mod damage;
 mod evidence;
 mod former;
+mod late;
 mod mishaps;
 mod partners;
 mod refuting;

@@ -33,8 +33,23 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 "this disk lacks blocks or quorums that damage has taken after height {last}, and a plan would drop the \
                  whole blocks that they proved, after height {proven}. {ADVICE}"
             )),
+            _ if !is_witnessed && self.may_have_lost_last_block(ledger, (proven, tip)) => Err(format!(
+                "this disk lacks blocks that its log names, and damage may have taken the block after height {proven}. \
+                 {ADVICE}"
+            )),
             _ => Ok(()),
         }
+    }
+
+    /// Whether a gap follows the highest proven block, and the log has a decision or a lock for a later one that it lacks.
+    fn may_have_lost_last_block(&self, ledger: LedgerId, (proven, tip): (Height, Hash)) -> bool {
+        let (tree, gap) = (self.chain.tree(), self.storage.last_gap());
+        let is_lacking = |decision: &Statement| {
+            decision.ballot.rank(ledger).is_some() && decision.height > proven && !tree.contains(&decision.block)
+        };
+        gap.zip(tree.get(&tip)).is_some_and(|(gap, tip)| tip.position < gap)
+            && (self.storage.stranded().hearsay().iter().any(is_lacking)
+                || salvage::lacks_locked_block(facts!(self), ledger))
     }
 
     /// The last block that can be kept once the operator gives up those that are missing.
@@ -72,11 +87,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// No quorum may lead to the anchor of a plan that gives up blocks, so it is fetched like a hole in the log.
     pub(super) fn fetch_unproven(&mut self, planned: &Anchor) {
         let (height, block) = planned.tip();
+        // A partner's word may have brought the blocks, and the retired set's decisions of them must count too.
+        if planned.given_up.is_some() && planned.passed > 0 {
+            self.ancestry.trace_from(planned.ballot.sets[0], block, height);
+        }
         if planned.given_up.is_some() && !self.chain.tree().contains(&block) {
             self.storage.await_block(height, block);
-            if planned.passed > 0 {
-                self.ancestry.trace_from(planned.ballot.sets[0], block, height);
-            }
             self.schedule.want_tick();
         }
     }

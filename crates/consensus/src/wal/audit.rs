@@ -12,6 +12,8 @@ pub struct Audit {
     pub pieces: usize,
     /// The sets of that snapshot. The blocks after it need every handover since.
     pub anchors: Vec<SetId>,
+    /// The first sets of an opened partition's sides.
+    pub openings: Vec<SetId>,
 }
 
 impl Audit {
@@ -19,7 +21,9 @@ impl Audit {
     pub fn of(disk: &mut impl Disk) -> Result<Audit, OpenError> {
         let survey = Survey::of(disk)?;
         let base = survey.bases().next();
+        let handovers = survey.handovers.iter().chain(survey.steps.iter().map(|step| &step.handover));
         let audit = Audit {
+            openings: handovers.filter(|handover| handover.is_opening()).map(|opening| opening.set.id).collect(),
             gaps: Wal::new(survey.repaired.clone()).note_gaps(survey.gaps.clone()).len(),
             pieces: base.iter().flat_map(|base| &base.pieces).filter(|piece| disk.piece(piece).is_none()).count(),
             anchors: base.map_or(Vec::new(), |base| base.header.draft.sets()),

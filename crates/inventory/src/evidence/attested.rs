@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, PoolDigest};
 use chimera_ops::{AttestBody, Author, BookingState, Held, Reason, Remarks, Verdict};
+use chimera_types::LedgerId;
 
 use crate::policy::restoring::{Made, UNKNOWN_OPERATION};
 use crate::records::amended::Amended;
@@ -12,6 +13,9 @@ use crate::records::receipts::abridged;
 
 /// A block's time and height, and an index in it. Times also order the blocks of two forks that were lost one after another.
 pub type Moment = (u64, chimera_types::Height, u64);
+
+/// The reason of an amendment that only an attestation shows. It has the attestation's time, and may be much older.
+pub const UNSEEN_AMENDMENT: &str = "its reason was lost in a recovery";
 
 pub struct Attested {
     pub author: Author,
@@ -23,12 +27,13 @@ pub struct Attested {
     pub holds: Vec<Held<PoolDigest>>,
     /// All that it shows, as bits.
     pub legs: u8,
+    /// An operator of a shared partition is shown only the legs on its ledger.
+    pub only_of: Option<LedgerId>,
 }
 
 impl Attested {
-    /// An operator is shown only its own.
     pub fn shows_all_legs(&self) -> bool {
-        self.author.operator().is_none()
+        self.only_of.is_none()
     }
 
     /// The state in which it found the booking, if that had ended.
@@ -57,7 +62,7 @@ impl Attested {
             holds: holds.to_vec(),
             waives: false,
             mark: None,
-            reason: "its reason was lost in a recovery".into(),
+            reason: UNSEEN_AMENDMENT.into(),
         };
         let has_moved = |now: &&[Held<PoolDigest>]| before.iter().filter(|held| held.leg == now[0].leg).ne(*now);
         self.holds.chunk_by(|one, other| one.leg == other.leg).filter(has_moved).map(amendment).collect()

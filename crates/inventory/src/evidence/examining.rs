@@ -112,7 +112,9 @@ impl Inventory {
         let tail = BTreeMap::from_iter(line.filter(|&(_, height)| height >= edge.decided));
         let (&decided, _) = tail.iter().min_by_key(|&(_, height)| height)?;
         let (kept, decided) = (side.mark(&edge.block)?, (decided, side.mark(&decided)?));
-        let facts = Facts { ledger: edge.ledger, may_lack_bookings: edge.may_lack_bookings, ..Facts::default() };
+        let (may_lack_bookings, follows_cut) = (edge.may_lack_bookings, !kept.summary.rewinds.is_empty());
+        let (ledger, is_shared) = (edge.ledger, self.sides.len() > 1);
+        let facts = Facts { ledger, is_shared, may_lack_bookings, follows_cut, ..Facts::default() };
         let (signers, numberings, appraisal) = Default::default();
         let sure_up_to = self.sure_up_to(edge);
         let mut examiner =

@@ -9,7 +9,7 @@ use chimera_ops::wire::{Body, Key, PoolDigest};
 use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
-use crate::evidence::attested::{Attested, Moment, Unassigned};
+use crate::evidence::attested::{Attested, Moment, UNSEEN_AMENDMENT, Unassigned};
 use crate::evidence::orders::DatedOrder;
 use crate::evidence::refuting::Refutation;
 use crate::evidence::terms::{KeptLeg, Terms};
@@ -110,6 +110,8 @@ pub struct History {
     pub changes: Vec<(u64, Change)>,
     /// In no order, and some perhaps twice.
     pub moves: Vec<Move>,
+    /// The legs that it was shown to have on each ledger, as bits.
+    pub legs_by_ledger: BTreeMap<LedgerId, u8>,
     /// Only those that found it standing.
     pub attested: Vec<Attested>,
     /// That of the attestation from which its answer has its holds. It may have had other units before.
@@ -130,6 +132,10 @@ pub struct History {
 }
 
 impl History {
+    pub fn note_legs<P>(&mut self, holds: &[Held<P>]) {
+        holds.iter().for_each(|held| *self.legs_by_ledger.entry(held.ledger).or_default() |= 1 << held.leg);
+    }
+
     pub fn add_attestation(&mut self, attested: Attested) {
         let time_ms = attested.moment.0;
         self.changes.extend(attested.end().map(|state| (time_ms, Change::to(state))));
@@ -166,8 +172,16 @@ impl History {
 
     /// Adds the release of those of its `legs` that an attestation no longer shows.
     pub fn release_unattested(&mut self, legs: u8) {
-        let short = self.attested.iter().filter(|own| own.shows_all_legs() && legs & !own.legs != 0);
-        self.changes.extend(short.map(|own| (own.moment.0, Change::Released(legs & !own.legs, None))));
+        for Attested { moment, only_of, legs: shown, .. } in &self.attested {
+            // An earlier use of the key may have had a leg on another ledger.
+            let of = |is_own| {
+                let ledgers = self.legs_by_ledger.iter().filter(|(ledger, _)| (Some(**ledger) == *only_of) == is_own);
+                ledgers.fold(0, |all, (_, legs)| all | legs)
+            };
+            let in_sight = if only_of.is_some() { of(true) & !of(false) } else { u8::MAX };
+            let gone = legs & in_sight & !shown;
+            self.changes.extend((gone != 0).then_some((moment.0, Change::Released(gone, None))));
+        }
     }
 
     /// If a cancel took the last of `all` its legs after a revocation had taken others, it ended as cancelled. A
@@ -245,6 +259,8 @@ type Unplaced = (String, Vec<Held<PoolDigest>>);
 #[derive(Default)]
 pub struct Facts {
     pub(super) ledger: LedgerId,
+    /// Whether the partition has other ledgers too.
+    pub(super) is_shared: bool,
     pub(super) keys: BTreeMap<Named, History>,
     /// The bookings that other ledgers' gateways show, without this ledger's legs.
     pub(super) partners: BTreeMap<Named, Answered>,
@@ -261,6 +277,8 @@ pub struct Facts {
     pub(super) closed: BTreeMap<PoolDigest, Units>,
     /// Whether a hold may have been confirmed here without a trace.
     pub(super) may_lack_bookings: bool,
+    /// Whether an earlier recovery may have lost blocks here.
+    pub(super) follows_cut: bool,
     /// Whether what is being read follows the last decided block.
     pub(super) reads_sequel: bool,
     /// A base chain has the orders that it has sent, and any other partition the count of its transfers that have arrived.
@@ -301,6 +319,12 @@ impl Facts {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
         }
+    }
+
+    /// Whether they prove a booking that an earlier recovery has lost, and that the kept blocks lack.
+    pub fn has_late_booking(&self) -> bool {
+        let is_late = |answered: &Answered| answered.is_booking() && !answered.is_in_sequel;
+        self.follows_cut && self.keys.values().any(|own| !own.may_be_kept && own.answered.as_ref().is_some_and(is_late))
     }
 
     /// Gives a booking its attestations.
@@ -353,9 +377,11 @@ impl Facts {
         let (operation, remarks) = (abridged(&operation), notes.map(|notes| notes.remarks).unwrap_or_default());
         let time_ms = notes.map(|notes| notes.time_ms.0).filter(|&time_ms| time_ms > 0).unwrap_or(block_ms);
         let (moment, legs) = ((time_ms, height.0, index.0), legs_of(holds.iter()));
-        let holds = Vec::from_iter(holds.iter().filter(|held| held.ledger == self.ledger).cloned());
+        let (all_holds, holds) =
+            (&holds, Vec::from_iter(holds.iter().filter(|held| held.ledger == self.ledger).cloned()));
         if notes.is_some_and(|notes| notes.op == OpKind::Attest) {
-            let attested = Attested { author, key: key.to_string(), moment, verdict, remarks, holds, legs };
+            let only_of = author.operator().filter(|_| self.is_shared);
+            let attested = Attested { author, key: key.to_string(), moment, verdict, remarks, holds, legs, only_of };
             return self.attestations.0.entry(operation).or_default().push(attested);
         }
         let account = match (author, self.operations.get(&operation)) {
@@ -387,6 +413,7 @@ impl Facts {
         };
         let (made, is_in_sequel) = (Made::from_leaf(operation, verdict, holds, remarks), self.reads_sequel);
         let kind = if is_booking { kind_of_booking(&made) } else { Kind::Amendment };
+        self.of((account.clone(), key.to_string())).note_legs(all_holds);
         self.add_answer((account, key.to_string()), Answered { moment, kind, made, legs, is_in_sequel });
     }
 
@@ -422,6 +449,7 @@ impl Facts {
                 let name = |&Held { leg, ledger, pool: number, ref units }: &Held<Var>| {
                     Some(Held { leg, ledger, pool: pool(number.0)?, units: units.clone() })
                 };
+                self.of(named.clone()).note_legs(&holds);
                 let (moment, legs) = ((time_ms.0, head.height.0, index.0), legs_of(holds.iter()));
                 let holds = holds.iter().filter(|held| held.ledger == self.ledger).map(name).collect::<Option<_>>()?;
                 let made = Made {
@@ -459,7 +487,9 @@ impl Facts {
             }
             Role::Amended(_) => {
                 let Some(change) = Amended::read(&record) else { return Some(()) };
-                self.of(named.clone()).changes.push((change.moment.0.0, Change::Amended(change.ledger)));
+                let shown =
+                    if change.reason == UNSEEN_AMENDMENT { Change::Confirmed } else { Change::Amended(change.ledger) };
+                self.of(named.clone()).changes.push((change.moment.0.0, shown));
                 if change.ledger == self.ledger {
                     let change = change.with_pools(|number| pool(number.0))?;
                     self.of(named).moves.extend((!change.holds.is_empty()).then_some(Move { change, is_lost: true }));

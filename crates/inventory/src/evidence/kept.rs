@@ -343,6 +343,7 @@ impl Facts {
                 .for_each(|change| self.add_move(named.clone(), side, change, false));
             let history = self.of(named);
             history.at_tip = at_tip(booking.ordinal);
+            history.note_legs(booking.holds());
             if history.may_be_kept {
                 history.refers_to = history.refers_to.take().or(original.map(|original| original.name.key.to_string()));
                 continue;

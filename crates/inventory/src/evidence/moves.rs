@@ -38,8 +38,9 @@ impl Moves {
             all.extend(unproven.into_iter().map(|change| Move { change, is_lost: true }));
         }
         all.retain(|own| own.moment().0 >= made_ms && holds.iter().any(|held| held.leg == own.change.leg));
-        all.sort_by_key(|own| (own.moment(), own.is_lost));
-        all.dedup_by_key(|own| own.moment());
+        all.sort_by_key(|own| (own.moment(), own.change.leg, own.is_lost));
+        // One attestation may show several legs to have moved.
+        all.dedup_by_key(|own| (own.moment(), own.change.leg));
         let kept = Vec::from_iter(all.iter().filter(|own| !own.is_lost).map(|own| (own.change.leg, own.moment())));
         all.retain(|own| kept.iter().all(|&(leg, moment)| leg != own.change.leg || moment <= own.moment()));
         Moves(all)

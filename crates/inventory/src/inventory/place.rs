@@ -119,9 +119,13 @@ impl Inventory {
     /// Records a block in its sides once its effects are complete. A joint one then awaits its verdict.
     pub(crate) fn note_block(&mut self, place: &Place, draft: &Draft, block: Hash) {
         let can_be_voided = self.sides.len() > 1;
-        for part in &place.parts {
-            let rewinds = self.sides[part.slot].start().summary.rewinds.len();
+        for (part, link) in place.parts.iter().zip(&draft.links) {
+            let before = &self.sides[part.slot].start().summary;
+            let (rewinds, opens) = (before.rewinds.len(), before.set.id.is_unknown());
             let side = &mut self.sides[part.slot].state;
+            if opens && side.summary.rules.records_epoch_of_opening() {
+                side.summary.opened_in = link.set.epoch;
+            }
             let is_cut = side.summary.rewinds.len() > rewinds;
             if side.summary.rules.recovery_records_times() {
                 note_time(&mut side.summary.pauses, draft.time_ms, is_cut);

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use chimera_ops::{Cuts, Place};
-use chimera_types::{Draft, Header, Height, LedgerId, PartitionId, SetId, Sets};
+use chimera_types::{Draft, Hash, Header, Height, LedgerId, PartitionId, SetId, Sets};
 
 use crate::inventory::Inventory;
 use crate::policy::rewinds::{Cut, Pause, Tail};
@@ -60,9 +60,22 @@ impl Inventory {
         self.side(ledger)?.decided().summary.tails.get(&cut.plan)
     }
 
+    /// A recovery may have lost an earlier opening of a side without a trace, and has then raised the epoch. So a side that
+    /// opens in any but the first counts as cut before its first block.
+    fn opening(&self, ledger: LedgerId) -> Cuts {
+        let epoch = self.side(ledger).map(|side| side.state.summary.opened_in).filter(|&epoch| epoch > 0);
+        epoch.map(|epoch| Cuts::of(&Hash::of("chimera/5/opening", &(ledger, epoch)))).unwrap_or_default()
+    }
+
+    pub fn has_been_cut(&self) -> bool {
+        self.cuts(None).next().is_some()
+    }
+
     /// The [`Place::cuts`] of the blocks that this replica has on that chain.
     pub fn known_cuts(&self, ledger: Option<LedgerId>) -> Cuts {
-        sum(self.cuts(ledger))
+        // Others may not have executed an opening that is still undecided.
+        let openings = self.chains(ledger).filter(|_| self.height(ledger) > 0).map(|ledger| self.opening(ledger));
+        openings.fold(sum(self.cuts(ledger)), Cuts::and)
     }
 
     /// How a token names a block that this replica has.
@@ -85,9 +98,15 @@ impl Inventory {
                 tail.is_some_and(|tail| tail.sure < place.height)
                     || self.first_doubted(ledger, cut, sets) <= place.height
             };
+            let opening = self.opening(ledger);
+            if opening.count > 0 {
+                let fate = if place.height > 0 { Fate::Lost } else { Fate::Kept };
+                readings.extend(so_far.iter().map(|&(others, worst)| (others, worst.max(fate))));
+            }
             for known in 0..=cuts().count().min(place.cuts.count.into()) {
                 let is_lost = cuts().skip(known).any(loses_it);
-                let (named, fate) = (sum(cuts().take(known)), if is_lost { Fate::Lost } else { Fate::Kept });
+                let (named, fate) =
+                    (sum(cuts().take(known)).and(opening), if is_lost { Fate::Lost } else { Fate::Kept });
                 readings.extend(so_far.iter().map(|&(others, worst)| (others.and(named), worst.max(fate))));
             }
         }
@@ -146,7 +165,7 @@ impl Inventory {
             || self.timed_cuts(set.ledger).any(is_out_of_time)
             || self.is_of_lost_era(height, time_ms)
             || sets.has_ended_without(set, header)
-            || (self.cuts(None).next().is_none() && sets.precedes_opening(set))
+            || (!self.has_been_cut() && sets.precedes_opening(set))
     }
 
     /// Whether the block's epoch and its height lie on different sides of a cut.

@@ -54,6 +54,7 @@ pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
     "has_left" => has_left,
     "hearing" => hearing,
     "holders" => holders,
+    "opened_in" => opened_in,
     "pauses" => pauses,
     "rewinds" => rewinds,
     "siblings" => siblings,

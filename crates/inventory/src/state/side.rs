@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Units;
-use chimera_types::{Handover, Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
+use chimera_types::{
+    Epoch, Handover, Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet,
+};
 
 use crate::channels::table::Channels;
 use crate::channels::{Channel, Item, OpenTransfer};
@@ -131,6 +133,8 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     pub pauses: Pauses,
     pub tails: Tails,
+    /// That of an opened side's first block. Older rules have recorded none.
+    pub opened_in: Epoch,
     pub heard: Heard,
     pub mending: Mending,
     pub restoring: Option<Restoring>,
@@ -238,6 +242,7 @@ impl Side {
             last_terms: LastTerms::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
+            opened_in: 0,
             pauses: Pauses::default(),
             tails: Tails::default(),
             heard: Heard::default(),

@@ -2,7 +2,7 @@
 
 use chimera_ops::BookingState::*;
 use chimera_ops::Effect;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::amending_legs::{of_room, reseat};
 use crate::disaster::*;
@@ -86,4 +86,63 @@ fn an_attestation_adds_the_leg_that_a_partners_gateway_lacks() {
     let shown = lose(&mut disaster, amend("attest", "voucher", "anna"));
     disaster.recover(&[gateway, certificates_with_operations(&[other, shown])].concat());
     assert_has_her_units(&mut disaster);
+}
+
+/// Two rooms as two legs, and a seat.
+fn two_rooms() -> Value {
+    let mut op = trip("anna", 1);
+    op["legs"] = json!([op["legs"][0], op["legs"][1], op["legs"][0]]);
+    op
+}
+
+#[test]
+fn an_attestation_restores_every_leg_that_had_moved() {
+    let mut disaster = Disaster::after(|world| _ = world.send(two_rooms()));
+    disaster.lose(of_room(reseat("first", "anna", "room", 5)));
+    disaster.lose(with(of_room(reseat("second", "anna", "room", 6)), "leg", 2));
+    let shown = lose(&mut disaster, amend("attest", "voucher", "anna"));
+    disaster.recover(&certificates_with_operations(&[shown]));
+    assert_has_her_units(&mut disaster);
+}
+
+#[test]
+fn an_operators_attestation_shows_which_of_its_legs_are_gone() {
+    for is_kept in [true, false] {
+        let mut disaster = Disaster::after(|world| _ = is_kept.then(|| world.send(two_rooms())));
+        let made = (!is_kept).then(|| lose(&mut disaster, two_rooms()));
+        disaster.lose(with(amend("cancel", "shorten", "anna"), "legs", vec![2]));
+        let shown = lose(&mut disaster, attest_as("hotel"));
+        disaster.recover(&certificates_with_operations(&Vec::from_iter(made.into_iter().chain([shown]))));
+        assert_has_her_units(&mut disaster);
+    }
+}
+
+#[test]
+fn on_a_base_chain_an_operators_attestation_shows_the_end_of_a_booking() {
+    let mut disaster = Disaster::after(|world| _ = world.send(home("anna", &[0])));
+    disaster.lose(with(amend("cancel", "undo", "anna"), "partition", "hotel"));
+    let shown = lose(&mut disaster, with(attest_as("hotel"), "partition", "hotel"));
+    disaster.recover(&certificates_with_operations(&[shown]));
+    assert_eq!(disaster.kept.chain("hotel").state("anna"), Cancelled);
+}
+
+#[test]
+fn an_amendment_that_was_dated_by_an_attestation_revokes_no_hold_in_the_next_recovery() {
+    let backup = || Disaster::after(|world| _ = world.send(trip("anna", 1)));
+    let mut first = backup();
+    first.lose(of_room(reseat("leak", "anna", "room", 5)));
+    let ops = [held(with(trip("change", 2), "replaces", "anna")), amend("attest", "voucher", "anna")];
+    let papers = certificates_with_operations(&ops.map(|op| lose(&mut first, op)));
+    for ledger in [HOTEL, RAIL] {
+        let plan = first.begin(ledger, &papers);
+        first.deliver(&plan);
+    }
+    // A replica that has gone through a snapshot has no extracts for a gateway.
+    (0..8).for_each(|_| first.kept.chains.iter_mut().for_each(|chain| _ = chain.commit(Vec::new())));
+    assert_eq!(first.kept.main().state("change"), Held);
+
+    let mut second = Disaster { lost: first.kept, kept: backup().kept };
+    let gateway = second.gateway(account(), |log| log.blocks.clear());
+    second.recover(&[papers, gateway].concat());
+    assert_eq!(["anna", "change"].map(|key| second.kept.main().state(key)), [Booked, Held]);
 }

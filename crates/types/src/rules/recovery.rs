@@ -18,6 +18,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A side records the epoch in which it has opened, so that tokens can tell it from one that a recovery has lost.
+    pub fn records_epoch_of_opening(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A ledger can list a booking of which it has no leg left.
     pub fn restores_bookings_without_own_legs(self) -> bool {
         self >= Rules::V5

@@ -116,10 +116,18 @@ fn damage_to_the_block_that_a_follower_is_locked_on_costs_none_before_it() {
         record => vec![record],
     });
     site.start_hotel();
-    assert!(site.recover("plan", &["a", "b"]).contains("hotel may have decided blocks after"));
-    site.await_ready(GATEWAY);
-    assert_eq!(site.state("early", "hotel"), "cancelled");
-    site.run("account", "book hotel:home").exits(3);
+    site.without("a", &format!("{PLAN} --out own")).fails_with("damage may have taken the block after height");
+    assert!(site.give_up_missing().contains("hotel may have decided blocks after"));
+}
+
+#[test]
+fn a_backups_damaged_last_block_is_given_up_only_at_the_operators_word() {
+    let mut site = stopped_after(&[]);
+    site.damage_last_block(|record, _| vec![record]);
+    site.replace_by_backup();
+    site.start_hotel();
+    site.without("a", &format!("{PLAN} --out own")).fails_with("--give-up-missing");
+    site.give_up_missing();
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn amendment(op: &str, booking: &str, partition: &str) -> Value {
 
 impl Site {
     /// Nothing if the gateway is gone.
-    fn post(&self, op: &Value) -> Option<Value> {
+    pub fn post(&self, op: &Value) -> Option<Value> {
         serde_json::from_str(&self.send("account", "/v1/ops", &op.to_string())?).ok()
     }
 
@@ -55,6 +55,17 @@ impl Site {
         self.approve(plan, ledger).ok();
         signers.iter().for_each(|name| drop(self.sign(name, plan).ok()));
         self.finish(plan, signers).ok().out
+    }
+
+    /// A move of an empty page changes nothing, but counts as much work.
+    pub fn bring_snapshot(&self, from: &str, to: &str) {
+        let busywork = |key: u32| {
+            let op = json!({"op": "move", "key": format!("{key}"), "ledger": "hotel", "all": true, "page": 9, "from": from, "to": to});
+            format!("{op}\n")
+        };
+        for first in (0..4_500).step_by(30) {
+            self.send("hotel", "/v1/stream", &String::from_iter((first..first + 30).map(busywork)));
+        }
     }
 
     pub fn load_lists(&self, ledger: &str) {
@@ -151,15 +162,7 @@ fn a_gateway_proves_the_bookings_that_only_its_snapshots_have() {
         store.recovered().into_iter().map(|at| Record::read(&mut store, at)).collect::<Option<Vec<_>>>()
     };
     let has = |site: &Site, is_it: fn(&Record) -> bool| records(site).is_some_and(|all| all.iter().any(is_it));
-    // A move of an empty page changes nothing, but counts as much work.
-    let busywork = |key| json!({"op": "move", "key": format!("{key}"), "ledger": "hotel", "all": true, "page": 9, "from": "hotel", "to": "hotel+rail"});
-    for first in (0..4_500).step_by(30) {
-        site.send(
-            "hotel",
-            "/v1/stream",
-            &String::from_iter((first..first + 30).map(|key: u32| format!("{}\n", busywork(key)))),
-        );
-    }
+    site.bring_snapshot("hotel", "hotel+rail");
     eventually("the validators' word", || {
         has(&site, |record| matches!(record, Record::Endorsement { .. })).then_some(())
     });

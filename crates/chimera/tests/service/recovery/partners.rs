@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use super::mishaps::started;
 use crate::common::eventually;
-use crate::handovers::reweigh;
+use crate::handovers::{await_handovers, reweigh};
 use crate::site::*;
 
 impl Site {
@@ -88,4 +88,25 @@ fn a_planner_that_passes_a_handover_can_sign_its_own_plan_though_the_partners_ba
     site.start("a");
     eventually("its API", || site.get("a", "/healthz"));
     site.carry_through("hotel", &["a"]);
+}
+
+#[test]
+fn an_emptied_validator_signs_a_plan_whose_blocks_it_has_only_on_the_partners_word() {
+    let mut site = started(&[("a", 3, 0), ("b", 3, 0), ("r", 0, 1)]);
+    (0..4).for_each(|number| drop(site.book(&format!("early-{number}"))));
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    site.book("between");
+    site.kill("r");
+    (1..=2).for_each(|number| reweigh(&site, number));
+    await_handovers(&site);
+    site.stop(GATEWAY);
+    site.start("r");
+    site.lose(&["a", "b", "r"]);
+    ["a", "b", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
+    site.without("a", &format!("{} --out hotel.plan --evidence data/{GATEWAY}", super::PLAN)).ok();
+    site.approve("hotel.plan", "hotel").ok();
+    // So it hears of the handovers before it has any block.
+    site.stop("b");
+    std::fs::remove_dir_all(site.path("data/b")).unwrap();
+    site.local("recover sign hotel.plan --config b.validator.toml --out signature").ok();
 }

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use chimera_consensus::Audit;
+use chimera_store::Store;
 use serde_json::{Value, json};
 
 use crate::common::eventually;
+use crate::handovers::{await_handovers, reweigh};
 use crate::site::*;
 
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
@@ -139,6 +142,47 @@ fn evidence_brings_back_partitions_that_all_of_their_ledgers_have_lost() {
     site.await_ready(GATEWAY);
     LEDGERS.iter().for_each(|ledger| site.load_lists(ledger));
     site.check_sells_the_rest(&[logged, certified]);
+}
+
+#[test]
+fn the_token_of_a_bundle_is_refused_once_a_recovery_has_lost_its_partition() {
+    let mut site = open_site(&["a"]);
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    let lost = site.book_in("lost", "hotel+rail");
+    site.lose(&["a", "r", GATEWAY]);
+    for (name, ledger) in [("a", "hotel"), ("r", "rail"), ("r", "air"), ("r", "bus")] {
+        eventually("its API", || site.get("r", "/healthz"));
+        site.plan_on(name, ledger, &format!("--out {ledger}.plan")).ok();
+        site.carry_through(ledger, &[name]);
+    }
+    site.await_ready(GATEWAY);
+    ["hotel", "rail"].iter().for_each(|ledger| site.load_lists(ledger));
+    let is_refused = |after: &Value| {
+        let read = json!({"op": "read_booking", "partition": "hotel+rail", "booking": "lost", "after": [after]});
+        let is_clear = |answer: &Value| answer["status"] == "ok" || answer["error"]["code"] == "cursor_pruned";
+        eventually("an answer", || site.post(&read).filter(is_clear))["status"] != "ok"
+    };
+    assert_eq!([&lost["token"], &lost["certificate"]].map(is_refused), [true; 2]);
+    let new = Vec::from_iter((0..8).map(|number| site.book_in(&format!("new-{number}"), "hotel+rail")));
+    let cited = [&lost["token"], &lost["certificate"], &new[0]["token"], &new[7]["token"]];
+    assert_eq!(cited.map(is_refused), [true, true, false, false]);
+}
+
+#[test]
+fn a_backup_fails_if_an_opened_partition_has_lost_the_handovers_before_its_snapshot() {
+    let mut site = open_site(&["a"]);
+    site.book_in("first", "hotel+rail");
+    reweigh(&site, 1);
+    await_handovers(&site);
+    site.bring_snapshot("hotel+rail", "hotel");
+    eventually("a snapshot", || {
+        let audit = Audit::of(&mut Store::open_read_only(&site.path("data/a/hotel+rail.store")).ok()?).ok()?;
+        audit.anchors.iter().any(|set| set.epoch == 1).then_some(())
+    });
+    site.back_up("a");
+    site.stop("a");
+    std::fs::remove_dir_all(site.path("data/a/hotel+rail.handovers")).unwrap();
+    site.local("validator backup --config a.validator.toml --to second").fails_with("a handover of hotel+rail");
 }
 
 #[test]

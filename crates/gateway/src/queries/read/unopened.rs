@@ -11,6 +11,7 @@ use chimera_inventory::View;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::{
     Booking, BookingState, Consistency, FeedCursor, OpError, Operation, Outcome, Place, PoolCounts, Search, Tally,
+    Token,
 };
 use chimera_types::{LedgerId, Network, PartitionId};
 
@@ -83,6 +84,12 @@ impl Read {
                 Err(error) => Progress::Answer(Answer::error(None, error)),
             };
         }
+        if self.rests_on_lost_opening(view) {
+            let token = Token::new(view.network, [Place::new(self.home, None, 0)]);
+            return Progress::Answer(
+                Outcome { token: Some(token), ..Outcome::error(None, errors::lost_place()) }.into(),
+            );
+        }
         let is_awaited = self.only_ledger(view.network).is_some()
             && (self.has_seen_blocks() || !self.deliveries.is_empty() || self.lists_unheard_of_partition(view));
         match (self.nothing(view), &self.subject, self.side) {
@@ -106,6 +113,16 @@ impl Read {
                 self.ask_base_chain(|| answer.clone()).unwrap_or_else(|| Progress::Answer(answer.into()))
             }
         }
+    }
+
+    /// Whether it cites a block of a side that the latest state of its recovered base chain has yet to open.
+    fn rests_on_lost_opening(&self, view: ReadView) -> bool {
+        let is_of_side = |place: &Place| {
+            (place.partition == self.home && place.height > 0)
+                && place.ledger.is_none_or(|own| own == view.ledgers()[0])
+        };
+        (self.consistency == Consistency::Latest && !self.lacks_contact)
+            && (view.replica.app().has_been_cut() && self.after.iter().any(is_of_side))
     }
 
     /// The answer of a partition that holds nothing.

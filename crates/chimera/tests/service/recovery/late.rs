@@ -1,0 +1,72 @@
+//! What turns up once a recovery is finished.
+
+use serde_json::{Value, json};
+
+use super::mishaps::started;
+use crate::common::eventually;
+use crate::site::*;
+
+const LEDGERS: [(&str, &str); 2] = [("hotel", "a"), ("rail", "r")];
+
+/// Both ledgers have lost a bundle whose certificate is `order.json`, and are recovered, the hotel with these flags.
+fn recovered(hotels: &str, railways: &str) -> (Site, Value) {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    // Its block is then higher than the recovery's.
+    (0..3).for_each(|number| drop(site.book(&format!("unproven-{number}"))));
+    let order = site.book("order");
+    site.write("order.json", order.to_string());
+    site.lose(&["a", "r", GATEWAY]);
+    for ((ledger, name), flags) in LEDGERS.into_iter().zip([hotels, railways]) {
+        ["a", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
+        site.without(name, &plan(ledger, name, &format!("--out {ledger}.plan{flags}"))).ok();
+        site.carry_through(ledger, &[name]);
+    }
+    site.await_ready(GATEWAY);
+    (site, order)
+}
+
+fn plan(ledger: &str, name: &str, flags: &str) -> String {
+    format!("recover plan --config {name}.validator.toml --ledger {ledger} {flags}")
+}
+
+#[test]
+fn a_bundle_that_only_one_plan_had_proven_comes_back_by_two_more() {
+    let (mut site, order) = recovered(" --evidence order.json", "");
+    LEDGERS.iter().for_each(|(ledger, _)| site.load_lists(ledger));
+    assert_eq!(site.state("order", "hotel+rail"), "unknown");
+    site.run("account", "verify --current order.json").exits(1);
+    let newer = site.book("newer");
+
+    site.stop(GATEWAY);
+    for (ledger, name) in LEDGERS {
+        site.stop(name);
+        site.local(&plan(ledger, name, "--out idle.plan")).fails_with("needs no recovery");
+        site.local(&plan(ledger, name, &format!("--out {ledger}.late --evidence hotel.plan"))).ok();
+        site.approve(&format!("{ledger}.late"), ledger).ok();
+        site.local(&format!("recover sign {ledger}.late --config {name}.validator.toml --out {ledger}.late.{name}"))
+            .ok();
+        site.start(name);
+        eventually("its API", || site.get(name, "/healthz"));
+    }
+    LEDGERS.iter().for_each(|(ledger, name)| drop(site.finish(&format!("{ledger}.late"), &[name]).ok()));
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    for (key, outcome) in [("order", order), ("newer", newer)] {
+        let read = site.settle(&json!({"op": "read_booking", "partition": "hotel+rail", "booking": key}));
+        assert_eq!((&read["booking"]["state"], &read["booking"]["holds"]), (&json!("booked"), &outcome["holds"]));
+    }
+    site.without("a", &plan("hotel", "a", "--out again.plan --evidence order.json")).fails_with("needs no recovery");
+}
+
+#[test]
+fn the_first_certificate_of_a_restored_booking_verifies_on_the_networks_word() {
+    let (site, mut order) = recovered(" --evidence order.json", " --evidence order.json");
+    for flag in ["--fetch", "--current"] {
+        let said = site.run("account", &format!("verify {flag} order.json")).ok().out;
+        assert!(said.contains("It still stands"), "{said}");
+    }
+    order["holds"][0]["units"] = json!([9]);
+    site.write("altered.json", order.to_string());
+    site.run("account", "verify --current altered.json").exits(1);
+}
