@@ -6,10 +6,10 @@
 
 **Cause.** A start [sets aside](lagging-backup-bars-recovery.md) a backup's decisions whose blocks it lacks, and a lock on a missing block counts for nothing. Neither asked whether damage had taken the block.
 
-**Fix.** If a gap follows the highest proven block, and the log has such a decision or lock, a plan without witnesses is refused as for any other damaged block. `--give-up-missing` goes on.
+**Fix.** If a backup has a gap after its highest proven block, and such a decision or lock, a plan without witnesses is refused as for any other damaged block. `--give-up-missing` goes on.
 
-**What stays.** A last block that the log names nowhere else can't be told from any other record.
+**What stays.** A last block that the log names nowhere else can't be told from any other record. A validator's own disk still goes on without its last block: refusing there too, as I first did, let one damaged non-witness [bar `finish`](damaged-non-witness-bars-finish.md) again.
 
 **Cost.** One more case needs that flag.
 
-**Tests.** `a_backups_damaged_last_block_is_given_up_only_at_the_operators_word` in `chimera/tests/service/recovery/damage.rs`. `damage_to_the_block_that_a_follower_is_locked_on_costs_none_before_it` had expected the silent plan, and now expects the refusal first.
+**Test.** `a_backups_damaged_last_block_is_given_up_only_at_the_operators_word` in `chimera/tests/service/recovery/damage.rs`.

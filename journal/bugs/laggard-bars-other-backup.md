@@ -6,8 +6,8 @@
 
 **Cause.** By inference from the runs, every process learns the damaged backup's later decisions, and a validator logs them and tells of them again.
 
-**Fix.** None in the program, and no attempt. Forgetting a logged decision would weaken the guard that keeps a plan from dropping certified blocks. The manual now has the steps with which the tester recovered.
+**Fix.** None in the program, and no attempt. Forgetting a logged decision would weaken the guard that keeps a plan from dropping certified blocks. The refusal is right, since those blocks were decided. The script recovers at once if the plan from the older backup has `--give-up-missing`, so the manual now says that in place of emptying and restoring every disk.
 
-**Cost.** A validator that is put on a backup of itself is no witness.
+**Cost.** Such a plan counts on no witness.
 
 **Tests.** `intact-laggard-bars-other-backup` in `known-issues`, which is expected to fail.

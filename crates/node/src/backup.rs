@@ -55,10 +55,9 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     let partitions = data_dir::partitions_in(from, &network)?;
     let is_own = |own: &_| served.contains(own) && source.has_joined(*own);
     let has_run = |&id: &_| network.began_with(id) && network.ledgers_of(id).iter().any(is_own);
-    let births = Sides::open(from, false)?.births;
-    let is_served = |id: &PartitionId| id.is_opened() || allowed.contains(id);
-    let voted = Vec::from_iter(births.logged().filter(is_served));
-    let due = allowed.iter().copied().filter(has_run).chain(voted.iter().copied());
+    let mut logged = logged_in(from, on_damage)?;
+    logged.retain(|id| id.is_opened() || allowed.contains(id));
+    let due = allowed.iter().copied().filter(has_run).chain(logged.iter().copied());
     on_damage.judge(find_absent(from, due, &partitions, &network)?)?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
     for partition in partitions {
@@ -74,8 +73,7 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
         on_damage.judge(find_partners_damage(partial)?)?;
         for partition in copy.partitions()? {
             // Until its journal was carried out, a young log may have had no file.
-            let is_gone = voted.contains(&partition) && Store::open_read_only(&copy.store_path(partition))?.is_new();
-            on_damage.judge(is_gone.then(|| lost_log(&network, partition)))?;
+            on_damage.judge(find_lost_log(partial, &network, partition, &logged)?)?;
             on_damage.judge(find_damage(partial, &network, partition, &served)?)?;
             // Damage to a log's last write can pass for a crash, which would undo it. So that is not the only mark.
             (0..2).try_for_each(|_| copy.mark_lost(partition))?;
@@ -101,17 +99,23 @@ pub fn copy_archive(
 ) -> Result<Vec<(String, Option<Height>)>> {
     let (network, from) = (read_network_of(config)?, &config.data_dir);
     // This comes first, since a folder is made before it is recorded.
-    let births = Sides::open(from, false)?.births;
+    let logged = logged_in(from, on_damage)?;
     let partitions = data_dir::partitions_in(from, &network)?;
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
     let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
     let ledger = role.archived().context("a permit is for an archive")?;
-    on_damage.judge(find_absent(from, network.partitions_of(ledger).chain(births.logged()), &partitions, &network)?)?;
+    on_damage.judge(find_absent(
+        from,
+        network.partitions_of(ledger).chain(logged.iter().copied()),
+        &partitions,
+        &network,
+    )?)?;
     make_copy(config, to, |partial| {
         let mut heights = Vec::new();
         for partition in partitions {
             let copied = copy_running((from, partial), &network, partition, ledger)?;
             on_damage.judge(copied.clone().err())?;
+            on_damage.judge(find_lost_log(partial, &network, partition, &logged)?)?;
             heights.push((network.partition_name(partition).into(), copied.ok()));
         }
         copy_folder(&from.join(partners::FOLDER), partial)?;
@@ -159,6 +163,24 @@ fn find_absent(
         }
     }
     Ok(None)
+}
+
+/// The partitions that have had a log on this disk.
+fn logged_in(disk: &Path, on_damage: OnDamage) -> Result<Vec<PartitionId>> {
+    let births = Sides::open(disk, false)?.births;
+    on_damage.judge(births.is_damaged.then(|| format!("the file {BIRTHS} is damaged")))?;
+    Ok(births.logged().collect())
+}
+
+fn find_lost_log(
+    copy: &Path,
+    network: &Network,
+    partition: PartitionId,
+    logged: &[PartitionId],
+) -> Result<Option<String>> {
+    let is_lost =
+        logged.contains(&partition) && Store::open_read_only(&data_dir::store_in(copy, network, partition))?.is_new();
+    Ok(is_lost.then(|| lost_log(network, partition)))
 }
 
 fn lost_log(network: &Network, partition: PartitionId) -> String {

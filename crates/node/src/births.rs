@@ -2,7 +2,7 @@
 //!
 //! The key may have cast some on an earlier disk, or in a folder that has been removed. It can't have if it had caught up
 //! with the base chain before that opened the side. So the disk records which sides were open when it first caught up, and
-//! in which partitions it has logged a vote since. That record follows the votes lazily: if it lags, the disk only looks
+//! in which partitions it has logged a vote or a decided block since. That record follows the votes lazily: if it lags, the disk only looks
 //! like an old copy of itself, and those never vote at once. See journal/beginning-a-side.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +35,7 @@ impl Record {
 pub struct Births {
     record: Record,
     is_first_disk: bool,
+    pub is_damaged: bool,
     /// This run of the process has caught up with their base chains.
     current: BTreeSet<LedgerId>,
     /// Each ledger's latest set, and if that lacks the key, the recent ones that had it.
@@ -49,7 +50,7 @@ impl Births {
             |bytes| borsh::from_slice(bytes).ok().filter(|(record, check): &(Record, _)| record.check() == *check);
         let record = stored.map_or(Some(Record::default()), |bytes| parse(bytes).map(|(record, _)| record));
         let is_first_disk = is_first_disk && record.is_some();
-        Births { record: record.unwrap_or_default(), is_first_disk, ..Births::default() }
+        Births { is_damaged: record.is_none(), record: record.unwrap_or_default(), is_first_disk, ..Births::default() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -124,8 +125,8 @@ impl Births {
         self.former_sets(side).map(|set| set.id.ledger).filter(is_unknown).count() == 0
     }
 
-    /// A vote has been synced to the partition's log, which backups must then have. Returns whether the record has changed.
-    pub fn note_vote(&mut self, partition: PartitionId) -> bool {
+    /// A vote or a decided block has been synced to the partition's log, which backups must then have. Returns whether the record has changed.
+    pub fn note_log(&mut self, partition: PartitionId) -> bool {
         self.record.logged.insert(partition)
     }
 

@@ -5,7 +5,7 @@
 //! unused              `init` has begun here, and no process has started since
 //! backup              empty: this is a backup, and no process has started on it
 //! additions           the last addition to the network that the process has taken on, and since when the key has this disk
-//! births              which sides had opened before the key had this disk, and where it has voted on it, or an archive has a log
+//! births              which sides had opened before the key had this disk, and which partitions have had a log on it
 //! known-charters      the charters that it has taken on
 //! partners/           the base handovers of ledgers whose base chains the process doesn't run
 //! LEDGER.joined       empty: the validator has been in that ledger, so it runs the ledger's partitions

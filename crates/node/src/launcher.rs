@@ -229,10 +229,6 @@ impl<H: Hook> Launcher<H> {
                 opened => opened?,
             };
             shared.setbacks.clear(partition);
-            if shared.duties().role.archived().is_some() {
-                // An archive casts no vote, and its copies must know which logs to expect.
-                launcher.note_vote(partition);
-            }
             launcher.await_upgrade((opened.into(), endpoint))?.into_iter().try_for_each(|opened| launcher.house(opened))
         });
     }

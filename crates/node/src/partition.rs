@@ -51,7 +51,9 @@ pub(crate) struct Partition<H: Hook> {
     is_on_probation: bool,
     /// All sides that this process has opened here have begun.
     has_begun: bool,
-    has_voted: bool,
+    /// The births have been told that the log has a vote or a decided block.
+    is_recorded: bool,
+    has_decided: bool,
     /// How many signed openings other threads have been shown.
     openings_shown: usize,
     peers: Peers,
@@ -196,7 +198,8 @@ impl<H: Hook> Partition<H> {
             replica,
             turn_at: Duration::ZERO,
             has_begun: false,
-            has_voted: false,
+            is_recorded: false,
+            has_decided: false,
             is_on_probation: !launcher.is_wanted(id) || (id.is_opened() && launcher.mirrors()),
             openings_shown: 0,
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
@@ -462,6 +465,12 @@ impl<H: Hook> Partition<H> {
         let may_wait = !replica.relays();
         self.storage.write(replica.disk_mut(), tools.journal.as_mut(), may_wait, now.monotonic)?;
         self.release_synced(replica, &mut tools.links)?;
+        // An archive casts no vote, and nor does a repaired validator in a quiet partition.
+        self.has_decided |= news.iter().any(|output| matches!(output, Output::Decided { .. }));
+        let store = replica.disk_mut();
+        if self.has_decided && !self.launcher.mirrors() && (!store.is_new() || store.completed() > Default::default()) {
+            self.record_log();
+        }
         for output in &news {
             if let Output::Executed { block, .. } = output {
                 self.load.on_block(block.size(), block.header.draft.time_ms);
@@ -489,13 +498,17 @@ impl<H: Hook> Partition<H> {
         }
     }
 
+    fn record_log(&mut self) {
+        if !std::mem::replace(&mut self.is_recorded, true) {
+            self.launcher.note_log(self.id);
+        }
+    }
+
     fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) -> Result<()> {
         while let Some(letter) = self.storage.release(replica.disk_mut()) {
             if let (Some(last_votes), Message::Vote(vote, _)) = (&self.last_votes, &letter.1) {
                 last_votes.note(replica, vote)?;
-                if !std::mem::replace(&mut self.has_voted, true) {
-                    self.launcher.note_vote(self.id);
-                }
+                self.record_log();
             }
             self.send(links, letter);
         }

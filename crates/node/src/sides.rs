@@ -176,9 +176,9 @@ impl<H: Hook> Launcher<H> {
         Ok(())
     }
 
-    /// A vote has been synced to a partition's log.
-    pub fn note_vote(self: &Arc<Self>, partition: PartitionId) {
-        if self.sides.lock().births.note_vote(partition) {
+    /// A vote or a decided block has been synced to a partition's log.
+    pub fn note_log(self: &Arc<Self>, partition: PartitionId) {
+        if self.sides.lock().births.note_log(partition) {
             self.store_births();
         }
     }

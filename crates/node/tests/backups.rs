@@ -108,9 +108,15 @@ fn a_founders_disk_needs_no_folder_of_a_ledger_that_its_config_omits() {
     back_up(&config, &backup, OnDamage::Fail).unwrap();
 }
 
+fn await_record(config: &Config) {
+    let has_all = |bytes: Vec<u8>| Births::open(Some(&bytes), true).logged().count() == 3;
+    eventually("the record of the logs", || std::fs::read(config.data_dir.join("births")).is_ok_and(has_all));
+}
+
 /// What a backup and an archive's copy refuse, once a whole disk has been spoilt.
 fn refusals_after(spoil: impl FnOnce(&Path)) -> [String; 2] {
     let mut cluster = Cluster::running(&[0], &[0]);
+    await_record(&cluster.config(0));
     [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
     let (config, path) = (cluster.config(0), |name: &str| cluster.dir.path().join(name));
     let (network, key) = (read_network_of(&config).unwrap(), read_key(&config.key).unwrap());
@@ -148,16 +154,31 @@ fn a_partners_damaged_handover_fails_every_copy() {
 }
 
 #[test]
-fn a_folder_that_has_kept_only_its_owners_name_fails_the_backup() {
-    let mut cluster = Cluster::running(&[0], &[0]);
-    let config = cluster.config(0);
-    let has_voted_in_all = |bytes: Vec<u8>| Births::open(Some(&bytes), true).logged().count() == 3;
-    eventually("the record", || std::fs::read(config.data_dir.join("births")).is_ok_and(has_voted_in_all));
-    [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
-    let files = contents(&config.data_dir.join("hotel.store"));
-    files.keys().filter(|file| !file.ends_with("owner.toml")).try_for_each(std::fs::remove_file).unwrap();
-    let refusal = back_up(&config, &cluster.dir.path().join("backup"), OnDamage::Fail).unwrap_err().to_string();
-    assert!(refusal.contains("the folder of hotel has lost its log"), "{refusal}");
+fn a_folder_that_has_kept_only_its_owners_name_fails_every_copy() {
+    let empty = |disk: &Path| {
+        let files = contents(&disk.join("hotel.store"));
+        files.keys().filter(|file| !file.ends_with("owner.toml")).try_for_each(std::fs::remove_file).unwrap();
+    };
+    for refusal in refusals_after(empty) {
+        assert!(refusal.contains("the folder of hotel has lost its log"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_damaged_record_of_the_logs_fails_every_copy() {
+    for refusal in refusals_after(|disk| std::fs::write(disk.join("births"), "junk").unwrap()) {
+        assert!(refusal.contains("births is damaged"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_disk_records_the_logs_that_it_has_only_fetched() {
+    let mut cluster = Cluster::running(&[0, 1], &[0, 1]);
+    [GATEWAY, 1].into_iter().for_each(|number| cluster.stop(number));
+    // It counts as lost, and the other alone can't decide its return.
+    std::fs::remove_dir_all(cluster.config(1).data_dir).unwrap();
+    cluster.start(1);
+    await_record(&cluster.config(1));
 }
 
 #[test]

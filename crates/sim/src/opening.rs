@@ -212,7 +212,7 @@ impl World {
 
     /// A validator's vote has been synced, and is about to be sent.
     pub fn note_logged_vote(&mut self, seat: Seat, statement: &Statement) {
-        if seat.partition.is_opened() && self.processes[seat.process].sides.births.note_vote(seat.partition) {
+        if seat.partition.is_opened() && self.processes[seat.process].sides.births.note_log(seat.partition) {
             self.store_births(seat.process);
         }
         let (sets, me) = (

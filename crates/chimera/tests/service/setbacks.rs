@@ -39,7 +39,10 @@ fn an_archive_that_has_lost_such_a_partitions_folder_is_not_copied() {
     site.add_archive("vault", "hotel");
     site.write("stock.csv", "ledger,pool,units,partition\nhotel,room,0-9,hotel+rail");
     site.run("hotel", "stock import stock.csv").ok();
-    eventually("its record", || site.path("data/vault/births").exists().then_some(()));
+    eventually("its record", || {
+        let births = chimera_node::Births::open(Some(&std::fs::read(site.path("data/vault/births")).ok()?), true);
+        births.logged().find(|partition| partition.is_opened())
+    });
     site.kill("vault");
     std::fs::remove_dir_all(site.path("data/vault/hotel+rail.store")).unwrap();
     site.local("archive copy --config vault.archive.toml --to copy").fails_with("the folder of hotel+rail is missing");

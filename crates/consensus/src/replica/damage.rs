@@ -41,9 +41,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// Whether a gap follows the highest proven block, and the log has a decision or a lock for a later one that it lacks.
+    /// Whether a backup has a gap after its highest proven block, and a decision or a lock for a later one that it lacks.
+    /// Its operator may well have another copy.
     fn may_have_lost_last_block(&self, ledger: LedgerId, (proven, tip): (Height, Hash)) -> bool {
-        let (tree, gap) = (self.chain.tree(), self.storage.last_gap());
+        let (tree, gap) =
+            (self.chain.tree(), self.storage.last_gap().filter(|&gap| gap < self.storage.stranded().backup_end));
         let is_lacking = |decision: &Statement| {
             decision.ballot.rank(ledger).is_some() && decision.height > proven && !tree.contains(&decision.block)
         };

@@ -48,6 +48,7 @@ impl<D: Disk> Replaying<'_, D> {
             self.chain.recall_unverified(ledger, survey.authenticated.get(&ledger).cloned());
         }
         self.storage.recall_snapshots(survey);
+        self.storage.note_backup(survey.backup_end);
         survey.bases().any(|base| self.storage.has_pieces(base) && storing!(self).restore(base));
         self.storage.index_blocks_below_base(self.chain.tree(), survey);
         storing!(self).review_quota();

@@ -104,6 +104,10 @@ impl<D: Disk> Storage<D> {
         })
     }
 
+    pub fn note_backup(&mut self, end: Position) {
+        self.stranded.backup_end = end;
+    }
+
     /// Sets aside the decision of a block that the replay hasn't met, not even beyond a hole. Returns whether this is one.
     pub fn set_hearsay_aside(&mut self, tree: &Tree, Quorum { statement, .. }: &Quorum) -> bool {
         let is_hearsay = statement.kind == Kind::TwoA

@@ -32,6 +32,8 @@ pub(crate) struct Stranded {
     polkas: Vec<Quorum>,
     /// A backup's decisions of blocks that it lacks. They are told to nobody.
     hearsay: Vec<Statement>,
+    /// Where the backup ends that the log was restored from, or 0.
+    pub backup_end: Position,
 }
 
 impl Stranded {

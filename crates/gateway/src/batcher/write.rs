@@ -222,7 +222,8 @@ impl Write {
         app: &Inventory,
     ) -> Certified {
         let (mut names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
-        if self.command.body.holds_unnamed_pools()
+        // A booking that was restored from an attestation answers a repeat with the pools that it had by then.
+        if (self.command.body.holds_unnamed_pools() || app.has_been_cut())
             && let Some(receipt) = receipts.receipt(entry, command)
         {
             app.name_pools(&receipt.leaf, &mut names);

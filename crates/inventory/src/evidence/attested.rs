@@ -7,7 +7,7 @@ use chimera_ops::wire::{Body, Key, PoolDigest};
 use chimera_ops::{AttestBody, Author, BookingState, Held, Reason, Remarks, Verdict};
 use chimera_types::LedgerId;
 
-use crate::policy::restoring::{Made, UNKNOWN_OPERATION};
+use crate::policy::restoring::{ATTESTED_OPERATION, Made};
 use crate::records::amended::Amended;
 use crate::records::receipts::abridged;
 
@@ -49,7 +49,7 @@ impl Attested {
 
     /// The booking as if it had been made just then, for want of any other proof.
     pub fn booking(&self) -> Made<PoolDigest> {
-        Made::from_leaf(UNKNOWN_OPERATION, self.verdict.clone(), self.holds.clone(), self.remarks)
+        Made::from_leaf(ATTESTED_OPERATION, self.verdict.clone(), self.holds.clone(), self.remarks)
     }
 
     /// The amendments that a booking with these holds must have had since.

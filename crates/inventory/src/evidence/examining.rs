@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Leaf};
-use chimera_types::{Card, Hash, Header, Height, Kind, LedgerId, Link, Proof, ProofError, Quorum, SetId, Sets, merkle};
+use chimera_types::{
+    Card, Hash, Header, Height, Kind, LedgerId, Link, Proof, ProofError, Quorum, SetId, Sets, ValidatorSet, merkle,
+};
 use rpds::VectorSync;
 
 use crate::channels::heads::{Commitment, Heads};
@@ -197,11 +199,20 @@ impl Examiner<'_> {
         let known = self.known;
         let set_of = |&ledger: &LedgerId| {
             let id = header.draft.link(ledger).map_or(known.latest(ledger).id, |link| link.set);
-            known.get(id).or_else(|| known.on_base_chain(id)).ok_or(Flaw::UnknownSet(id))
+            // A lost recovery, or a change of weights, has left the same keys. Their quorum is as good under any number.
+            let latest = known.latest(ledger);
+            let renumbered = || (id > latest.id).then(|| ValidatorSet { id, ..ValidatorSet::clone(latest) }.into());
+            known.get(id).or_else(|| known.on_base_chain(id)).or_else(renumbered).ok_or(Flaw::UnknownSet(id))
         };
         let all = || known.ledgers().iter().map(set_of).collect::<Result<_, _>>();
         let make = || Ok(Sets::starting(known.network().clone(), known.partition(), all()?));
         self.signers.entry(header.draft.sets()).or_insert_with(make).as_ref().map_err(|flaw| *flaw)
+    }
+
+    /// For a quorum that doesn't verify.
+    fn why_unsigned(&self, header: &Header) -> Flaw {
+        let is_unknown = |&id: &SetId| self.known.get(id).or_else(|| self.known.on_base_chain(id)).is_none();
+        header.draft.sets().into_iter().find(is_unknown).map_or(Flaw::Forged, Flaw::UnknownSet)
     }
 
     /// The keys of validators that have left may have leaked. So once any has, those of a quorum that remain must weigh more
@@ -251,7 +262,7 @@ impl Examiner<'_> {
                     exhibit.quorums.extend(proof.quorums);
                 }
                 Err(ProofError::Malformed) => {}
-                Err(_) => flaw = Flaw::Forged,
+                Err(_) => flaw = self.why_unsigned(&proof.header),
             }
         }
         if deciders.len() == all.len() { Ok(()) } else { Err(flaw) }
@@ -409,7 +420,7 @@ impl Examiner<'_> {
         let (header, sets) = (&manifest.header, self.signers_of(&manifest.header)?);
         if manifest.statement() != quorum.statement || !sets.verify(quorum).is_ok_and(|signed| signed == sets.ledgers())
         {
-            return Err(Flaw::Forged);
+            return Err(self.why_unsigned(header));
         }
         self.check_retirement(header, quorum)?;
         self.enter(header, true);

@@ -14,7 +14,7 @@ use crate::evidence::orders::DatedOrder;
 use crate::evidence::refuting::Refutation;
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::extracts::legs;
-use crate::policy::restoring::{End, Fate, Kind, Made, UNKNOWN_OPERATION};
+use crate::policy::restoring::{ATTESTED_OPERATION, End, Fate, Kind, Made};
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Revocation, Role};
 use crate::records::live::legs_of;
@@ -161,7 +161,7 @@ impl History {
                 });
                 let Some(mut earliest) = earliest else { return };
                 let Some(own) = first_own(earliest.moment.0) else { return };
-                earliest.made.holds = own.holds.clone();
+                (earliest.made.holds, earliest.made.operation) = (own.holds.clone(), ATTESTED_OPERATION);
                 (self.answered, self.holds_shown_at) = (Some(earliest), Some(own.moment));
             }
         }
@@ -349,8 +349,7 @@ impl Facts {
 
     /// Of two answers the later counts, and of two proofs of one answer the fuller.
     fn add_answer(&mut self, named: Named, new: Answered) {
-        let rank =
-            |Answered { moment, made, .. }: &Answered| (moment.0, made.is_whole, made.operation != UNKNOWN_OPERATION);
+        let rank = |Answered { moment, made, .. }: &Answered| (moment.0, made.fullness());
         let own = &mut self.keys.entry(named.clone()).or_default().answered;
         let (mut best, other) = match own.take() {
             Some(old) if rank(&old) >= rank(&new) => (old, Some(new)),

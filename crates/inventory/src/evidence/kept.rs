@@ -14,7 +14,7 @@ use crate::evidence::facts::{AtTip, Change, Facts, History, Kept, Move, Named};
 use crate::evidence::orders::DatedOrder;
 use crate::evidence::terms::Terms;
 use crate::inventory::Inventory;
-use crate::policy::restoring::{Kind, UNKNOWN_OPERATION};
+use crate::policy::restoring::Kind;
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, LegNotes, Name, Ordinal, Role};
 use crate::records::live::{Live, legs_of};
@@ -312,7 +312,7 @@ impl Facts {
                         .0
                         .end
                         .is_none())
-                && (kept.holds.is_empty() || ![UNKNOWN_OPERATION, kept.operation].contains(&lost.made.operation))
+                && (kept.holds.is_empty() || !lost.made.may_be_of(kept.operation))
             {
                 self.displaced.push((named.clone(), lost.made.holds));
             }

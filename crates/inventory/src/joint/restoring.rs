@@ -6,14 +6,16 @@
 //! Where a ledger is overruled, its units stay off sale.
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Key, Want};
+use chimera_ops::wire::{Body, Bundle, Key, Want};
 use chimera_ops::{BookingState, Held, Keep};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
 use crate::joint::options::{Offer, offers};
 use crate::policy::expiry::EXPIRY_POOLS_MAX;
-use crate::policy::restoring::{End, Fate, Kind, Made, NO_DEADLINE, Story, Title, UNKNOWN_OPERATION};
+use crate::policy::restoring::{
+    ATTESTED_OPERATION, End, Fate, Kind, Made, NO_DEADLINE, Story, Title, UNKNOWN_OPERATION,
+};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::Found;
 use crate::records::amended::Amended;
@@ -72,6 +74,21 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
         revoked: fates().flat_map(|fate| &fate.revoked).map(|(legs, why)| (legs & released, why.clone())).collect(),
         end: end.or(disputed),
     }
+}
+
+/// Whether cancelled legs, amendments and a confirmation can have made the attested booking of this bundle.
+fn may_have_become(bundle: &Bundle, numbers: &[u32], attested: &Answer) -> bool {
+    let was_asked_for = |held: &Held<Var>| {
+        let is_kept = bundle.kept.iter().any(|keep| (keep.leg, keep.ledger) == (held.leg, held.ledger));
+        let is_like = |Offer { choice, .. }: Offer| {
+            (bundle.leg_number(choice.leg), choice.ledger, choice.want.count())
+                == (held.leg, held.ledger, held.units.len())
+        };
+        is_kept || offers(bundle, numbers).any(is_like)
+    };
+    attested.holds.iter().all(was_asked_for)
+        && (bundle.hold_ms.0 > 0 || attested.verdict.expires_ms.is_none())
+        && bundle.terms.as_deref() == attested.trailer.remarks.terms.as_ref()
 }
 
 impl Market<'_> {
@@ -257,7 +274,7 @@ impl Market<'_> {
 
     /// The answer of which these are the ledgers' parts, if they fit together.
     fn join(&mut self, all: &[&Made<String>]) -> Option<Answer> {
-        let best = all.iter().max_by_key(|made| (made.is_whole, made.operation != UNKNOWN_OPERATION))?;
+        let best = all.iter().max_by_key(|made| made.fullness())?;
         let Made { operation, verdict, trailer, .. } = (*best).clone();
         let (mut answer, mut legs) = (Answer { operation, verdict, trailer, ..Answer::default() }, 0u8);
         let is_exact = self.book.summary.rules.restores_replacements_exactly();
@@ -267,7 +284,7 @@ impl Market<'_> {
         for (side, made) in self.sides.iter_mut().map(|side| &mut side.state).zip(all) {
             let own = legs_of(&made.holds);
             let fits = (made.verdict == best.verdict && made.trailer.remarks == best.trailer.remarks)
-                && [UNKNOWN_OPERATION, operation].contains(&made.operation);
+                && made.may_be_of(operation);
             (fits && own & legs == 0).then(|| legs |= own)?;
             let told =
                 made.trailer.cancel_until.iter().filter(|(leg, _)| made.holds.iter().any(|held| held.leg == *leg));
@@ -398,7 +415,12 @@ impl Market<'_> {
     /// operation. `numbers` are those of its pools.
     pub fn restored_answer(&self, found: &Found, body: &Body, numbers: &[u32]) -> Option<Answer> {
         let (Body::Book(bundle), (ordinal, _)) = (body, found.first.as_ref()?) else { return None };
-        let answer = self.book.records.answer(*ordinal).filter(|answer| answer.operation == UNKNOWN_OPERATION)?;
+        let answer = self.book.records.answer(*ordinal)?;
+        match answer.operation {
+            UNKNOWN_OPERATION => {}
+            ATTESTED_OPERATION => return may_have_become(bundle, numbers, &answer).then_some(*answer),
+            _ => return None,
+        }
         let was_taken = |Offer { choice, numbers }: &Offer| {
             let holds = || answer.holds.iter().filter(|held| held.leg == bundle.leg_number(choice.leg));
             let is_wanted = |held: &Held<Var>| match &choice.want {

@@ -22,6 +22,8 @@ pub const PAGE_TAG: u8 = 7;
 const BYTES_PER_WORK: usize = 8;
 /// In place of the operation's digest, which a ledger's gateway isn't told.
 pub const UNKNOWN_OPERATION: [u8; 16] = [0; 16];
+/// The same for a booking that has its holds from an attestation. It may have changed in any way before that.
+pub const ATTESTED_OPERATION: [u8; 16] = 1u128.to_be_bytes();
 /// In place of the deadline of a leg that is known to have none, whatever its pools' rules say.
 pub const NO_DEADLINE: Var = Var(u64::MAX);
 
@@ -78,6 +80,15 @@ pub struct Made<P> {
 }
 
 impl<P> Made<P> {
+    /// Of two proofs of one answer, that with the greater tells more.
+    pub fn fullness(&self) -> (bool, bool, bool) {
+        (self.is_whole, !self.may_be_of(UNKNOWN_OPERATION), self.operation == ATTESTED_OPERATION)
+    }
+
+    pub fn may_be_of(&self, operation: [u8; 16]) -> bool {
+        [UNKNOWN_OPERATION, ATTESTED_OPERATION, operation].contains(&self.operation)
+    }
+
     /// With only what a certificate shows.
     pub fn from_leaf(operation: [u8; 16], verdict: Verdict, holds: Vec<Held<P>>, remarks: Remarks) -> Made<P> {
         let (trailer, (legs, labels)) = (Trailer { remarks, ..Trailer::default() }, Default::default());

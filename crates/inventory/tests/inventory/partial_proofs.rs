@@ -1,7 +1,7 @@
 //! Bookings of which each proof shows only a part.
 
 use chimera_ops::BookingState::*;
-use chimera_ops::Effect;
+use chimera_ops::{Effect, ErrorCode};
 use serde_json::{Value, json};
 
 use crate::amending_legs::{of_room, reseat};
@@ -145,4 +145,21 @@ fn an_amendment_that_was_dated_by_an_attestation_revokes_no_hold_in_the_next_rec
     let gateway = second.gateway(account(), |log| log.blocks.clear());
     second.recover(&[papers, gateway].concat());
     assert_eq!(["anna", "change"].map(|key| second.kept.main().state(key)), [Booked, Held]);
+}
+
+#[test]
+fn a_booking_that_had_changed_before_its_attestation_can_be_repeated() {
+    let changes = [
+        (two_rooms(), with(amend("cancel", "shorten", "anna"), "legs", vec![2])),
+        (with(two_rooms(), "hold_ms", 60_000), amend("confirm", "pay", "anna")),
+        (two_rooms(), of_room(reseat("leak", "anna", "suite", 1))),
+    ];
+    for (op, change) in changes {
+        let mut disaster = Disaster::after(|world| _ = world.stock("hotel", "suite", "0-3", "hotel+rail"));
+        [op.clone(), change].into_iter().for_each(|op| assert_eq!(disaster.lose(op).reason, None));
+        let shown = lose(&mut disaster, amend("attest", "voucher", "anna"));
+        disaster.recover(&certificates_with_operations(std::slice::from_ref(&shown)));
+        assert_eq!(disaster.kept.send(op).holds, shown.1.holds);
+        assert_eq!(disaster.kept.send(trip("anna", 2)).error.unwrap().code, ErrorCode::KeyReused);
+    }
 }

@@ -1,4 +1,4 @@
-//! Evidence from before an earlier recovery, once some of the validators that signed it have left.
+//! Evidence that other validator sets than the kept one have signed.
 
 use chimera_inventory::Flaw;
 use chimera_ops::BookingState::{self, Booked, Unknown};
@@ -22,15 +22,27 @@ fn after(validators: Value) -> (BookingState, Vec<Flaw>) {
 }
 
 #[test]
-fn it_counts_while_a_correct_validator_must_be_among_its_signers_that_remain() {
+fn older_evidence_counts_while_a_correct_validator_must_be_among_its_signers_that_remain() {
     assert_eq!(after(json!([{"name": "v0", "weight": 0}])), (Booked, Vec::new()));
 }
 
 #[test]
-fn it_is_ignored_if_leaked_keys_and_faulty_validators_could_have_signed_it() {
+fn older_evidence_is_ignored_if_leaked_keys_and_faulty_validators_could_have_signed_it() {
     let newcomer = json!({"name": "v9", "weight": 3, "card": card(9)});
     let outcome = after(json!([{"name": "v0", "weight": 0}, {"name": "v1", "weight": 0}, newcomer]));
     assert_eq!(outcome, (Unknown, vec![Flaw::RetiredSet(SetId { ledger: HOTEL, epoch: 0 })]));
+}
+
+#[test]
+fn a_certificate_from_after_a_lost_recovery_counts_though_nothing_proves_its_sets() {
+    let mut first = Disaster::after(|_| ());
+    let plan = first.recover(&Vec::new());
+    first.load_lists(&plan);
+    first.kept.stock("rail", "seat", "0-9", "hotel+rail");
+    let mut second = Disaster { lost: first.kept, kept: Disaster::after(|_| ()).kept };
+    let papers = certificates(&[home("room", &[0]), trip("bundle", 1)].map(|op| second.lose(op)));
+    second.recover(&papers);
+    assert_eq!([second.kept.chain("hotel").state("room"), second.kept.main().state("bundle")], [Booked; 2]);
 }
 
 #[test]

@@ -125,6 +125,21 @@ fn a_kept_release_of_a_leg_needs_no_certificate() {
 }
 
 #[test]
+#[should_panic(expected = "named")]
+fn a_plan_names_no_booking_that_stands_once_the_partner_has_kept_its_change() {
+    let mut disaster = Disaster::after(|world| _ = world.send(trip("cut", 1)));
+    let shorten = with(amend("cancel", "shorten", "cut"), "legs", vec![1]);
+    disaster.lost.order(shorten.clone());
+    let kept = disaster.kept.main();
+    let block = kept.joint(vec![kept.batch(&[shorten])]);
+    kept.decide(&[HOTEL, RAIL], block);
+    let papers = certificates([&disaster.lose(trip("next", 1))]);
+    let plans = [HOTEL, RAIL].map(|ledger| disaster.begin(ledger, &papers));
+    let mut restored = plans.iter().flat_map(|plan| plan.restoration.restored.values());
+    assert!(restored.all(|own| own.overtaken.is_empty()), "the booking is named");
+}
+
+#[test]
 fn a_kept_confirmation_of_a_replacement_needs_no_certificate() {
     let ops = [trip_in("old", 0), with(held(trip_in("new", 1)), "replaces", "old"), amend("confirm", "pay", "new")];
     for settled in 0..3 {

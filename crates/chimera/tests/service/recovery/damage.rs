@@ -103,31 +103,39 @@ impl Site {
     }
 }
 
-#[test]
-fn damage_to_the_block_that_a_follower_is_locked_on_costs_none_before_it() {
-    let mut site = stopped_after(&[]);
-    // The tail of a follower's log has no decisions, and its polkas are only authenticated.
-    site.damage_last_block(|record, _| match record {
+/// The tail of a follower's log has no decisions, and its polkas are only authenticated.
+fn as_followers(record: Record) -> Vec<Record> {
+    match record {
         Record::Voter { votes, lost, .. } => {
             vec![Record::Voter { votes, lost, polkas: Vec::new(), authenticated: Vec::new() }]
         }
         Record::Quorum(polka) if polka.statement.kind == Kind::OneB => vec![Record::Authenticated(polka)],
         record if decided_by(&record).is_some() => Vec::new(),
         record => vec![record],
-    });
+    }
+}
+
+#[test]
+fn damage_to_the_block_that_a_follower_is_locked_on_costs_none_before_it() {
+    let mut site = stopped_after(&[]);
+    site.damage_last_block(|record, _| as_followers(record));
     site.start_hotel();
-    site.without("a", &format!("{PLAN} --out own")).fails_with("damage may have taken the block after height");
-    assert!(site.give_up_missing().contains("hotel may have decided blocks after"));
+    assert!(site.recover("plan", &["a", "b"]).contains("hotel may have decided blocks after"));
+    site.await_ready(GATEWAY);
+    assert_eq!(site.state("early", "hotel"), "cancelled");
+    site.run("account", "book hotel:home").exits(3);
 }
 
 #[test]
 fn a_backups_damaged_last_block_is_given_up_only_at_the_operators_word() {
-    let mut site = stopped_after(&[]);
-    site.damage_last_block(|record, _| vec![record]);
-    site.replace_by_backup();
-    site.start_hotel();
-    site.without("a", &format!("{PLAN} --out own")).fails_with("--give-up-missing");
-    site.give_up_missing();
+    for is_followers in [false, true] {
+        let mut site = stopped_after(&[]);
+        site.damage_last_block(|record, _| if is_followers { as_followers(record) } else { vec![record] });
+        site.replace_by_backup();
+        site.start_hotel();
+        site.without("a", &format!("{PLAN} --out own")).fails_with("--give-up-missing");
+        site.give_up_missing();
+    }
 }
 
 #[test]
