@@ -8,6 +8,8 @@
 
 **Fix.** Under rules 5 the base chain records which of the recovery's closed units were closed again, by the operator or because their bundle was overruled. `reopen --list` sends `spare_later`, which passes over those. The manual now repeats closures and rules first, loads the lists next, and repeats the stocking last.
 
+My first version sent it for every file, so the operator's own list never lifted its repeated closure (`reopen-list-leaves-own-closure-after-recovery`). Now only a file with `recovery` in the column `closed_by` does, which `only_the_recoverys_own_list_spares_a_closure_that_was_repeated` in `chimera/tests/service/recovery/late.rs` shows.
+
 **Not chosen.** Counting closures, so that a reopening lifts one, needs no new field. But a repeated list would lift both, and a plain reopening by number could leave a unit closed. `stop_sell` on every pool would lose the pools' own.
 
 **Cost.** One field of `reopen`, one wire form and one section of a snapshot. An overruled unit must be reopened by its number, even if the doubtful list has it. A pool that was lost whole must be made before it can be closed.

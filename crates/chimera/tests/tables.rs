@@ -261,7 +261,7 @@ fn a_row_that_is_only_for_one_command_is_passed_over_by_the_other() {
     };
     let (file, [both, stocked, reopened]) = (tempfile::NamedTempFile::new().unwrap(), ["0-1", "2-3", "4-5"].map(lot));
     let sections = [(None, &both[..]), (Some(Step::Import), &stocked), (Some(Step::Reopen), &reopened)];
-    std::fs::write(&file, write_inventory_for(&NETWORK, "hotel", &sections).unwrap()).unwrap();
+    std::fs::write(&file, write_closed_inventory(&NETWORK, "hotel", &sections).unwrap()).unwrap();
     let units = |step| {
         let rows = parse_inventory_for(step, &Source::read(file.path()).unwrap(), &NETWORK).unwrap();
         Vec::from_iter(rows.iter().map(|row| row.units.to_string()))

@@ -239,7 +239,7 @@ pub async fn close(CloseArgs { list, columns, units, selection }: CloseArgs, clo
     let (done, kind): (_, fn(Close) -> Operation) =
         if closes { ("Closed", Operation::Close) } else { ("Reopened", Operation::Reopen) };
     if let Some(list) = list {
-        let kind = |close| kind(Close { spare_later: !closes, ..close });
+        let kind = |close: Close| kind(Close { spare_later: close.spare_later && !closes, ..close });
         return close_listed(&columns.read(&list)?, &selection.by, done, kind).await;
     }
     let operation = |key, ledger, pools| {
@@ -275,10 +275,11 @@ async fn close_listed(
         let units: Units = rows.iter().flat_map(|row| row.units.runs()).copied().collect();
         portions(units).iter().for_each(|units| alike.entry(units.to_string()).or_default().push(rows[0].pool.clone()));
     }
+    let spare_later = rows.iter().any(|row| row.is_closed_by_recovery);
     let chunks = alike.iter().flat_map(|(units, pools)| keys.chunks(pools).map(move |pools| (units, pools)));
     let operation = |done: &str, (units, pools): (&String, &[String])| {
         let (key, units) = (keys.of(&format!("{done} {units}"), pools), Some(UnitList::Ranges(units.clone())));
-        kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units, spare_later: false })
+        kind(Close { key, ledger: ledger.clone(), pools: pools.to_vec(), units, spare_later })
     };
     let pools = Vec::from_iter(BTreeSet::from_iter(alike.values().flatten().cloned()));
     // Only a write tells a pruned pool, which the ledger passes over, from a wrong name. It changes nothing for either.

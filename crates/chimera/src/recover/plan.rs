@@ -19,7 +19,7 @@ use chimera_types::{
 };
 
 use crate::commands::output::{pool_and_units, printable};
-use crate::tables::{Step, write_inventory, write_inventory_for};
+use crate::tables::{Step, write_closed_inventory, write_inventory};
 
 pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
 pub const LACKS_CHARTER: &str = "a partner whose charter is not in charters.json beside the genesis";
@@ -189,12 +189,17 @@ pub fn doubtful_count(Doubtful { units, closed, .. }: &Doubtful) -> u64 {
 pub fn lists(network: &Network, ledger: LedgerId, audit: &Audit, restoration: &Restoration) -> Result<[Vec<u8>; 4]> {
     let (name, Doubtful { units, closed, between }) = (&network.ledger(ledger).name, &restoration.doubtful);
     let write = |lots| write_inventory(network, name, lots);
-    let doubtful = write_inventory_for(
+    let doubtful = write_closed_inventory(
         network,
         name,
         &[(None, units), (Some(Step::Import), closed), (Some(Step::Reopen), between)],
     );
-    Ok([write(&audit.off_sale)?, write(&audit.closed)?, write(&audit.closed_twice)?, doubtful?])
+    Ok([
+        write(&audit.off_sale)?,
+        write_closed_inventory(network, name, &[(None, &audit.closed)])?,
+        write(&audit.closed_twice)?,
+        doubtful?,
+    ])
 }
 
 pub fn list_paths(plan: &Path) -> [PathBuf; 4] {

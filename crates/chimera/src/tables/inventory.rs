@@ -13,6 +13,9 @@ const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
 const ENCODING: &str = "pool_encoding";
 /// Where this column names a [`Step`], the other passes over the row.
 const ONLY: &str = "only_for";
+/// It says [`RECOVERY`] in the rows of a recovery's list, whose reopening spares later closures.
+const CLOSED_BY: &str = "closed_by";
+const RECOVERY: &str = "recovery";
 /// For people to read.
 const NOTE: &str = "note";
 
@@ -43,6 +46,7 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
     /// A pool's first row has what all of its rows say of its rules, if they say anything.
     rules: Option<Box<RuleCells>>,
     only_for: Option<Step>,
+    pub is_closed_by_recovery: bool,
 }
 
 impl<L, P> StockRow<L, P> {
@@ -96,9 +100,10 @@ fn parse_rows<L: Ord, P>(
     place: impl Fn(&str, &str) -> Result<(L, P)>,
 ) -> Result<Vec<StockRow<L, P>>> {
     let table = source.table(&COLUMNS)?;
-    let rules =
-        RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, ONLY, NOTE]].concat()).context(source.name.clone())?;
+    let rules = RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, ONLY, CLOSED_BY, NOTE]].concat())
+        .context(source.name.clone())?;
     let (columns, encoding, only) = (table.required(COLUMNS), table.column(ENCODING), table.column(ONLY));
+    let closed_by = table.column(CLOSED_BY);
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
         let pool: String = match encoding.map_or("", |column| row.cell(column)) {
@@ -113,6 +118,8 @@ fn parse_rows<L: Ord, P>(
                 Some(step.with_context(|| format!("{ONLY} is {word:?}; write import, reopen or nothing"))?)
             }
         };
+        let closed_by = closed_by.map_or("", |column| row.cell(column));
+        ensure!(["", RECOVERY].contains(&closed_by), "{CLOSED_BY} is {closed_by:?}; write {RECOVERY}, or nothing");
         let ((ledger, partition), pool) = (place(ledger, partition)?, nfc(&pool).into_owned());
         ensure!(!pool.is_empty(), "the pool is missing");
         ensure!(pool.len() <= POOL_NAME_BYTES_MAX, "the pool's name is over {POOL_NAME_BYTES_MAX} bytes");
@@ -124,6 +131,7 @@ fn parse_rows<L: Ord, P>(
             partition,
             rules: rules.parse(row)?,
             only_for,
+            is_closed_by_recovery: closed_by == RECOVERY,
         })
     });
     rows.retain(|row| row.only_for.is_none_or(|only| only == step));
@@ -165,30 +173,35 @@ fn may_be_date(run: Run) -> bool {
 
 /// A file that [`parse_inventory`] reads as exactly these lots. A row has one range, with both its ends.
 pub fn write_inventory(network: &Network, ledger: &str, lots: &[(PartitionId, Lot)]) -> Result<Vec<u8>> {
-    write_inventory_for(network, ledger, &[(None, lots)])
+    write_sections(network, ledger, &[(None, lots)], false)
 }
 
 /// Lots, and the only step that they are for.
 type Section<'a> = (Option<Step>, &'a [(PartitionId, Lot)]);
 
-pub fn write_inventory_for(network: &Network, ledger: &str, sections: &[Section]) -> Result<Vec<u8>> {
+/// For units that a recovery has closed.
+pub fn write_closed_inventory(network: &Network, ledger: &str, sections: &[Section]) -> Result<Vec<u8>> {
+    write_sections(network, ledger, sections, true)
+}
+
+fn write_sections(network: &Network, ledger: &str, sections: &[Section], are_closed: bool) -> Result<Vec<u8>> {
     let lots =
         || sections.iter().flat_map(|&(step, lots)| lots.iter().map(move |(partition, lot)| (step, partition, lot)));
     let is_plain =
         |pool: &str| pool == pool.trim() && !pool.contains(char::is_control) && !pool.starts_with(CURLY_OPENERS);
     let width = COLUMNS.len()
-        + match lots().any(|(step, ..)| step.is_some()) {
-            true => 2,
+        + match are_closed {
+            true => 3,
             false => usize::from(!lots().all(|(.., lot)| is_plain(&lot.pool))),
         };
     let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(COLUMNS.into_iter().chain([ENCODING, ONLY]).take(width))?;
+    table.write_record(COLUMNS.into_iter().chain([ENCODING, ONLY, CLOSED_BY]).take(width))?;
     for (step, partition, Lot { pool, units }) in lots() {
         let (partition, step) = (network.partition_name(*partition), step.map_or("", Step::word));
         let (pool, encoding) = if is_plain(pool) { (pool.clone(), "") } else { (serde_json::to_string(pool)?, "json") };
         for &run @ Run { first, last } in units.runs() {
             let range = if may_be_date(run) { format!("{first}-99,100-{last}") } else { format!("{first}-{last}") };
-            table.write_record(&[ledger, &pool, &range, &partition, encoding, step][..width])?;
+            table.write_record(&[ledger, &pool, &range, &partition, encoding, step, RECOVERY][..width])?;
         }
     }
     Ok(table.into_inner()?)

@@ -60,6 +60,25 @@ fn a_bundle_that_only_one_plan_had_proven_comes_back_by_two_more() {
 }
 
 #[test]
+fn only_the_recoverys_own_list_spares_a_closure_that_was_repeated() {
+    let mut site = started(&[("a", 1, 0), ("r", 0, 1)]);
+    site.run("account", "book --key early hotel:home").ok();
+    site.back_up("a");
+    site.lose(&["a", GATEWAY]);
+    eventually("its API", || site.get("a", "/healthz"));
+    site.recover("hotel.plan", &["a"]);
+    site.await_ready(GATEWAY);
+    site.write("works.csv", "ledger,pool,units,partition\nhotel,home,0-0,hotel");
+    site.run("hotel", "close --ledger hotel --list works.csv").ok();
+    site.load_lists("hotel");
+    site.run("account", "cancel early --partition hotel").ok();
+    let book = |key| json!({"op": "book", "key": key, "legs": [{"ledger": "hotel", "pools": ["home"], "units": [0]}]});
+    assert_eq!(site.settle(&book("during"))["status"], "refused");
+    site.run("hotel", "reopen --ledger hotel --list works.csv").ok();
+    assert_eq!(site.settle(&book("after"))["status"], "committed");
+}
+
+#[test]
 fn the_first_certificate_of_a_restored_booking_verifies_on_the_networks_word() {
     let (site, mut order) = recovered(" --evidence order.json", " --evidence order.json");
     for flag in ["--fetch", "--current"] {

@@ -242,3 +242,21 @@ fn a_partner_on_an_old_backup_tells_a_planner_that_has_joined_since() {
         ["hotel+rail"]
     );
 }
+
+#[test]
+#[should_panic(expected = "takes no bundle")]
+fn a_partner_that_was_given_up_returns_to_a_partition_that_the_plan_has_missed() {
+    let mut site = open_site(&["a"]);
+    site.back_up("a");
+    site.book_in("lost", "air+hotel");
+    site.lose(&["a", GATEWAY]);
+    site.stop("r");
+    site.plan_on("a", "hotel", "--out hotel.plan --without air --without bus --without rail").ok();
+    site.carry_through("hotel", &["a"]);
+    site.start("r");
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+    site.book_in("elsewhere", "hotel+rail");
+    let mut answers = (0..3).filter_map(|_| site.post(&bundle("next", "air+hotel")));
+    assert!(answers.any(|answer| answer["status"] == "committed"), "the combination takes no bundle");
+}
