@@ -8,6 +8,6 @@
 
 **Fix.** That look also sees suspensions. If the plan asks for more than `max_units`, the pulls only open the partition, which then judges the booking.
 
-**Cost.** One ledger can still open its side while another refuses for a cause that the gateway can't see: a suspension that is just being decided, or a partner that isn't allowed, of which only operators are told.
+**Cost.** One ledger can still open its side while another refuses for a cause that the gateway can't see, such as a suspension that is just being decided. [Partners and overlap](turned-away-booking-opens-side.md) were mended later.
 
 **Test.** `a_first_booking_opens_nothing_while_suspended_and_pulls_nothing_beyond_its_limit` in `chimera/tests/openings/refusals.rs`.

@@ -56,7 +56,7 @@ pub use crate::joint::headroom::Headrooms;
 pub use crate::local::accusation::Accusation;
 pub use crate::local::import::IMPORT_TAG;
 pub use crate::local::recovery::{Approved, Recovery, Repair};
-pub use crate::local::validators::changed as changed_set;
+pub use crate::local::validators::{changed as changed_set, lacks_overlap};
 pub use crate::policy::claims::PULL_LIFE_MS;
 pub use crate::policy::expiry::LAPSE_WAIT_MS;
 pub use crate::policy::policies::Policy;

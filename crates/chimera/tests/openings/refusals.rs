@@ -58,3 +58,22 @@ fn an_operators_statement_is_turned_down_for_good_until_the_partner_has_opened()
     book(&net, "first", "hotel+rail");
     operate(&net, "hotel", statement);
 }
+
+#[test]
+fn a_first_booking_opens_nothing_if_a_partner_has_left_or_requires_overlap() {
+    // With two marketplaces, their gateways have no operator's key.
+    let net = up_with(APART, "2");
+    operate(&net, "rail", json!({"op": "leave_partner", "key": "p", "ledger": "rail", "partner": "bus"}));
+    let strict =
+        json!({"op": "set_validators", "key": "v", "ledger": "hotel", "validators": [], "require_overlap": true});
+    operate(&net, "hotel", strict);
+    // The gateway has now seen both.
+    ["rail", "hotel"].into_iter().for_each(|ledger| _ = book(&net, ledger, ledger));
+    let manifest = net.manifest();
+    for (partition, code) in [("bus+rail", "unauthorized"), ("air+hotel", "partition_unavailable")] {
+        let attempt = || post_to(&manifest.gateways[0].url, &manifest.token, &bundle("first", partition));
+        eventually("its error", || attempt().filter(|answer| answer["error"]["code"] == code));
+        assert!(!has_opened(&net, partition));
+    }
+    assert_eq!(LEDGERS.map(|ledger| free_at_home(&net, ledger)), [100, 100, 99, 99]);
+}

@@ -75,7 +75,7 @@ impl PullTask {
             self.steps.push((self.home, Step::SendAhead));
         }
         self.steps.extend(asks.into_iter().map(|(source, ledger, ask)| (source, Step::Ask(ledger, ask))));
-        self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckConsent(ledger))));
+        self.lay_out_checks(&bases, context);
     }
 
     /// Whether the gateway would have no reason to keep a booking back, whatever the partition's state. An account that is
@@ -92,53 +92,6 @@ impl PullTask {
         self.steps.clear();
         (self.pulling().awaited, self.pulling().is_ahead) = (awaited, true);
         self.advise(true);
-    }
-
-    /// At a base chain, before any is asked: no side should open for a write that another will turn away.
-    pub(super) fn check_consent(&mut self, ledger: LedgerId, context: &mut Context) {
-        if context.view().refuses_account() {
-            self.end = Some(Progress::TurnAway);
-        } else if let Some(reason) = self.objection(ledger, context)
-            && self.is_up_to_date(ledger, context)
-        {
-            self.fail_to_open(ledger, reason, context);
-        } else if self.asks_beyond_limit(ledger, context) {
-            self.ask_for_no_units(context);
-        }
-    }
-
-    /// The partition doesn't know the account's `max_units` yet, so the plan has ignored it.
-    fn asks_beyond_limit(&self, ledger: LedgerId, context: &Context) -> bool {
-        let needs = self.steps.iter().filter_map(|(_, step)| match step {
-            Step::Ask(own, Ask::Units(needs)) if *own == ledger => Some(needs),
-            _ => None,
-        });
-        let asked: usize = needs.flatten().map(|need| need.pools.len() * need.count as usize).sum();
-        let standing = context.replica.app().read_account(ledger, &self.write.account(context));
-        standing.and_then(|own| own.max_units).is_some_and(|max| asked > max as usize)
-    }
-
-    /// Only opens the partition, where the next round judges the booking.
-    fn ask_for_no_units(&mut self, context: &Context) {
-        self.round.along = None;
-        self.steps.retain_mut(|(source, step)| {
-            let Step::Ask(ledger, ask @ Ask::Units(_)) = step else { return true };
-            *ask = Ask::Pools(Vec::new());
-            *source == context.network.base_chain(*ledger)
-        });
-    }
-
-    /// Why this base chain would not tell the partition of the account.
-    fn objection(&self, ledger: LedgerId, context: &Context) -> Option<Reason> {
-        let app = context.replica.app();
-        let is_suspended = app.read_account(ledger, &self.write.account(context)).is_some_and(|own| own.suspended);
-        let reason =
-            app.disallowed(self.home).map(|_| Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
-        reason.filter(|_| !self.is_introduced_by(ledger, context))
-    }
-
-    pub(super) fn lacks_consent(&self, ledger: LedgerId, context: &Context) -> bool {
-        self.objection(ledger, context).is_some()
     }
 
     /// Whether a ledger has told the write's partition of the account, if it had to. Only the partition can then refuse the

@@ -6,6 +6,7 @@
 
 mod agenda;
 mod closed;
+mod consent;
 mod declaring;
 mod first_use;
 mod forecast;
@@ -15,6 +16,7 @@ mod promises;
 mod quick;
 mod quota;
 mod recalling;
+mod round;
 mod sender;
 mod strangers;
 mod task;

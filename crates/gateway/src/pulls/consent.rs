@@ -1,0 +1,107 @@
+//! What is checked before any base chain is asked to open a partition. No side ever closes, so none should open for a write
+//! that another ledger will turn away.
+
+use std::time::{Duration, Instant};
+
+use chimera_inventory::lacks_overlap;
+use chimera_ops::{Ask, Reason};
+use chimera_types::{LedgerId, PartitionId};
+
+use super::sender::DARK_AFTER_MS;
+use super::task::{Progress, PullTask, Step};
+use crate::errors;
+use crate::shared::Claim;
+use crate::view::Context;
+
+impl PullTask {
+    /// At home: lays out the checks, for these base chains that have yet to tell the partition of the account.
+    pub(super) fn lay_out_checks(&mut self, strangers: &[(PartitionId, LedgerId)], context: &Context) {
+        let (shared, members) = (context.shared, context.ledgers());
+        let bases = Vec::from_iter(members.iter().map(|&ledger| (context.network.base_chain(ledger), ledger)));
+        let mut unused =
+            Vec::from_iter(strangers.iter().filter(|(_, ledger)| !self.is_introduced_by(*ledger, context)));
+        // A gateway can neither declare a member that it doesn't follow, nor see its validators.
+        if !bases.iter().all(|&(base, _)| shared.runs(base)) {
+            unused.clear();
+        }
+        // Only a ledger's operator is shown its partners. Any other gateway asks its validators.
+        for &&(base, ledger) in unused.iter().filter(|(_, own)| shared.authority.signers.get(&Some(*own)).is_none()) {
+            shared.own_ledgers.want_declared_at(ledger);
+            self.round.consents.insert(ledger, shared.appeals.lodge(base, Claim::Consent(self.home)));
+            self.steps.push((base, Step::AwaitConsent(ledger)));
+        }
+        if self.write.books() && !unused.is_empty() {
+            self.round.sets.clear();
+            self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckOverlap(ledger))));
+        }
+        self.steps.extend(strangers.iter().map(|&(base, ledger)| (base, Step::CheckConsent(ledger))));
+    }
+
+    pub(super) fn awaits_ruling(&self, ledger: LedgerId, context: &Context) -> bool {
+        self.round.consents.get(&ledger).is_some_and(|ruling| ruling.get().is_none())
+            && !self.is_introduced_by(ledger, context)
+            && !context.view().refuses_account()
+    }
+
+    pub(super) fn hear_ruling(&mut self, ledger: LedgerId, context: &Context) {
+        self.until = Instant::now() + Duration::from_millis(DARK_AFTER_MS);
+        self.steps.push((context.partition, Step::CheckConsent(ledger)));
+    }
+
+    /// At each member's base chain in turn.
+    pub(super) fn check_overlap(&mut self, ledger: LedgerId, context: &Context) {
+        let sets = &mut self.round.sets;
+        sets.insert(ledger, context.replica.sets().latest(ledger).clone());
+        if sets.len() == context.network.ledgers_of(self.home).len() && lacks_overlap(sets.values().map(|set| &**set)) {
+            self.end = Some(Progress::Fail(errors::lacks_overlap()));
+        }
+    }
+
+    /// At a base chain.
+    pub(super) fn check_consent(&mut self, ledger: LedgerId, context: &mut Context) {
+        if context.view().refuses_account() {
+            self.end = Some(Progress::TurnAway);
+        } else if let Some(reason) = self.objection(ledger, context)
+            && self.is_up_to_date(ledger, context)
+        {
+            self.fail_to_open(ledger, reason, context);
+        } else if self.asks_beyond_limit(ledger, context) {
+            self.ask_for_no_units(context);
+        }
+    }
+
+    /// The partition doesn't know the account's `max_units` yet, so the plan has ignored it.
+    fn asks_beyond_limit(&self, ledger: LedgerId, context: &Context) -> bool {
+        let needs = self.steps.iter().filter_map(|(_, step)| match step {
+            Step::Ask(own, Ask::Units(needs)) if *own == ledger => Some(needs),
+            _ => None,
+        });
+        let asked: usize = needs.flatten().map(|need| need.pools.len() * need.count as usize).sum();
+        let standing = context.replica.app().read_account(ledger, &self.write.account(context));
+        standing.and_then(|own| own.max_units).is_some_and(|max| asked > max as usize)
+    }
+
+    /// Only opens the partition, where the next round judges the booking.
+    fn ask_for_no_units(&mut self, context: &Context) {
+        self.round.along = None;
+        self.steps.retain_mut(|(source, step)| {
+            let Step::Ask(ledger, ask @ Ask::Units(_)) = step else { return true };
+            *ask = Ask::Pools(Vec::new());
+            *source == context.network.base_chain(*ledger)
+        });
+    }
+
+    /// Why this base chain would not tell the partition of the account.
+    fn objection(&self, ledger: LedgerId, context: &Context) -> Option<Reason> {
+        let app = context.replica.app();
+        let is_suspended = app.read_account(ledger, &self.write.account(context)).is_some_and(|own| own.suspended);
+        let is_denied = self.round.consents.get(&ledger).is_some_and(|ruling| ruling.get() == Some(&false));
+        let is_disallowed = is_denied || app.disallowed(self.home).is_some();
+        let reason = is_disallowed.then_some(Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
+        reason.filter(|_| !self.is_introduced_by(ledger, context))
+    }
+
+    pub(super) fn lacks_consent(&self, ledger: LedgerId, context: &Context) -> bool {
+        self.objection(ledger, context).is_some()
+    }
+}
