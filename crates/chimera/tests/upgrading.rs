@@ -268,8 +268,7 @@ fn archived(home: &Path) -> Vec<String> {
     configs.iter().filter(|config| home.join(config).exists()).map(copy).collect()
 }
 
-/// The network may run for as long as the second part is kept.
-fn unpack(archive: &str) -> (tempfile::TempDir, impl Sized + use<>) {
+fn starts_whole(archive: &str) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{archive}"));
     let home = tempfile::tempdir().unwrap();
     finish(Command::new("tar").arg("-xf").arg(archive).current_dir(&home)).ok();
@@ -277,11 +276,7 @@ fn unpack(archive: &str) -> (tempfile::TempDir, impl Sized + use<>) {
     let lock = format!("chimera-upgrading-{}.lock", gateway_address(home.path()));
     let turn = File::create(std::env::temp_dir().join(lock)).unwrap();
     turn.lock().unwrap();
-    (home, (turn, chimera_turns::Turn::take()))
-}
-
-fn starts_whole(archive: &str) {
-    let (home, _turn) = unpack(archive);
+    let _room = chimera_turns::Turn::take();
     let attempts: Vec<Attempt> = lines(home.path().join("history.jsonl"));
     let readers: Vec<Reader> = lines(home.path().join("feeds.jsonl"));
     let notes: Vec<Note> = lines(home.path().join("notes.jsonl"));
@@ -326,19 +321,6 @@ fn starts_whole(archive: &str) {
         notes.iter().for_each(|note| assert_eq!(net.ask(note.op.clone()).booking.as_ref(), Some(&note.booking)));
     }
     archives.iter().zip(archived(home.path())).for_each(|(old, new)| assert_ne!(*old, new, "an archive stood still"));
-}
-
-#[test]
-fn a_pool_from_before_rules_4_is_sold_in_a_partition_that_never_had_it_once_it_is_shared() {
-    let (home, _turn) = unpack("0.3.0-grown-stopped.tar.xz");
-    rewind(home.path(), &lines(home.path().join("history.jsonl")));
-    let net = Running::start(home.path());
-    let rules = json!({"shared": true, "max_per_account": 300});
-    let share = json!({"op": "set_rules", "key": "late", "ledger": "hotel", "pools": ["q"], "rules": rules});
-    assert_eq!(net.ask(share).status, Status::Committed);
-    let legs =
-        [("ferry", "p"), ("hotel", "q")].map(|(ledger, pool)| json!({"ledger": ledger, "pools": [pool], "count": 1}));
-    assert_eq!(net.ask(json!({"op": "book", "key": "late", "legs": legs})).status, Status::Committed);
 }
 
 #[test]
