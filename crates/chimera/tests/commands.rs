@@ -178,6 +178,7 @@ fn one_command_moves_a_cancelled_trains_passengers() {
     net.write("opening.json", net.run(statement, &["--json", "--check"]).ok().out);
     assert!(net.run("verify opening.json", &[]).ok().out.contains("5 changes between hotel and marketplace"));
     assert_eq!(net.run(later, &[]).ok().out, "Amended 4 legs.\n");
+    net.run(statement, &["--account", "marketplaec"]).exits(3);
     let closing = net.run(statement, &["--account", "marketplace", "--since", "opening.json"]).ok();
     assert!(closing.out.contains("9 changes") && closing.err.contains("adds up"), "{}", closing.out);
     assert!(

@@ -33,6 +33,7 @@ fn a_genesis_needs_only_sound_cards() {
     std::fs::remove_file(path("a.key")).unwrap();
 
     let genesis = "genesis --network network.csv --cards . --min-margin rail=12.5 --require-overlap rail";
+    assert!(chimera("keygen offer desk").ok().out.contains("desk.offer.key"));
     chimera("keygen operator hotel").ok();
     chimera(genesis).fails_with("no card for the operator of rail");
     chimera("keygen operator rail").ok();

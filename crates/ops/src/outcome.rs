@@ -230,10 +230,10 @@ parts! {
         pub partition: String,
         #[serde(flatten)]
         pub details: Booking,
-        /// In an operator's list, those of its own legs that it has waived. Beside a held replacement, all that have no deadline.
+        /// In an operator's list, those of its own legs for which it has sent an `amend` with `waive`.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub waived_legs: Vec<u16>,
-        /// In an operator's list, when it first got any of the units that were asked for.
+        /// In an operator's list, when it last got any of the units that were asked for.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub since_ms: Option<u64>,
     }

@@ -13,7 +13,7 @@ use chimera_types::{Identity, Rules};
 use super::ending::Undone;
 use super::output::{print_json, print_table, show, succeeded};
 use super::partitions::{Partitions, Reader};
-use super::target::{Operator, Target};
+use super::target::{Connection, Operator, Target};
 use crate::setup::keygen::PublicCard;
 
 #[derive(clap::Subcommand)]
@@ -142,13 +142,7 @@ async fn change_account(command: Change) -> Result<ExitCode> {
         }
         Remove(_) => {
             // The ledger would create an account that it doesn't know, with no keys.
-            let read =
-                ReadAccount { partition: ledger.clone(), ledger: ledger.clone(), account: Some(account.clone()) };
-            let standing = connection.send(Operation::ReadAccount(read)).await?;
-            if names_no_account(&standing) {
-                bail!(Undone::Refused(format!("{ledger} has no account {account:?}; nothing was changed")));
-            }
-            succeeded(standing)?;
+            ensure_known(&connection, &ledger, &account).await?;
             Operation::AdmitAccount(AdmitAccount { key, ledger, account, identities: Vec::new() })
         }
         &Limit { max_units, .. } => Operation::LimitAccount(LimitAccount { key, ledger, account, max_units }),
@@ -157,6 +151,16 @@ async fn change_account(command: Change) -> Result<ExitCode> {
         }
     };
     show(&connection.send(op).await?, of.by.target.json)
+}
+
+/// For the ledger's operator, before a write that would take a mistyped name for a new or idle account.
+pub(super) async fn ensure_known(connection: &Connection, ledger: &str, account: &str) -> Result<()> {
+    let read = ReadAccount { partition: ledger.into(), ledger: ledger.into(), account: Some(account.into()) };
+    let standing = connection.send(Operation::ReadAccount(read)).await?;
+    if names_no_account(&standing) {
+        bail!(Undone::Refused(format!("{ledger} has no account {account:?}; nothing was changed")));
+    }
+    succeeded(standing).map(drop)
 }
 
 pub async fn operator(command: OperatorCommand) -> Result<ExitCode> {

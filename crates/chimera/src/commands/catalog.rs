@@ -2,6 +2,7 @@
 //! on which a bundle still stands in another partition.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
@@ -9,9 +10,9 @@ use chimera_ops::{After, Consistency, Operation, PoolCounts, Request, Search, To
 
 use super::ending::Undone;
 use super::manifest;
-use super::output::{counted, printable};
+use super::output::{counted, printable, succeeded};
 use super::partitions::{Partitions, Reader};
-use super::target::Connection;
+use super::target::{Connection, QUORUM_WAIT_MS};
 
 const NAMES_SHOWN_MAX: usize = 20;
 
@@ -39,7 +40,18 @@ impl<'a> Pages<'a> {
     /// Only the first page asks a quorum: the rest follow its token. The last leaves no cursor.
     async fn next(&mut self) -> Result<Vec<String>> {
         let request = following(self.token.as_ref(), Operation::Search(self.search.clone()));
-        let page = self.connection.read_as(&self.search.ledger, request).await?;
+        let page = if self.search.partition == self.search.ledger {
+            self.connection.read_as(&self.search.ledger, request).await?
+        } else {
+            // What the base chain has pruned is weeks old, and a partition in trouble must not hold up the others' pools.
+            let client =
+                self.connection.operator(&self.search.ledger).with_patience(Duration::from_millis(QUORUM_WAIT_MS));
+            succeeded(
+                client
+                    .send(Request { consistency: Some(Consistency::Local), wait_ms: Some(QUORUM_WAIT_MS), ..request })
+                    .await?,
+            )?
+        };
         (self.search.cursor, self.token) = (page.next, page.token);
         Ok(page.pools.into_iter().flatten().map(|counts| counts.pool).collect())
     }

@@ -40,6 +40,9 @@ pub async fn run(Args { partition, ledger, account, check, since, cursor, key, t
     let earlier: Option<Outcome> = since.as_deref().map(files::read_json).transpose()?;
     let connection = key.connect(&target).await?;
     let (partition, ledger) = (connection.partition(&partition)?, connection.ledger(&ledger)?.1);
+    if let Some(account) = &account {
+        super::accounts::ensure_known(&connection, &ledger, account).await?;
+    }
     let operator = account.as_ref().map(|_| ledger.clone());
     let feed = Feed { partition: partition.clone(), ledger: operator, cursor, follow: false, limit: Some(PAGE_MAX) };
     let statement = connection

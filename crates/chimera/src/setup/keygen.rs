@@ -43,6 +43,8 @@ pub enum Holder {
     Gateway { name: String },
     /// The key of a ledger's archive, whose card the operator then permits
     Archive { name: String },
+    /// A key that signs offers, whose identity goes into pools' offer_keys
+    Offer { name: String },
 }
 
 /// The contents of a card file.
@@ -54,6 +56,7 @@ pub enum PublicCard {
     Account { name: String, identity: Identity },
     Gateway { name: String, identity: Identity },
     Archive { name: String, identity: Identity },
+    Offer { name: String, identity: Identity },
 }
 
 pub struct KeyFiles {
@@ -81,6 +84,7 @@ pub fn generate(holder: &Holder, dir: &Path) -> Result<PublicCard> {
         Holder::Account { name } => PublicCard::Account { name: plain_name(name)?, identity },
         Holder::Gateway { name } => PublicCard::Gateway { name: plain_name(name)?, identity },
         Holder::Archive { name } => PublicCard::Archive { name: plain_name(name)?, identity },
+        Holder::Offer { name } => PublicCard::Offer { name: plain_name(name)?, identity },
     };
     card.check()?;
     let paths = paths(dir, &card.file_stem());
@@ -132,6 +136,7 @@ impl PublicCard {
             PublicCard::Account { name, .. } => format!("{name}.account"),
             PublicCard::Gateway { name, .. } => format!("{name}.gateway"),
             PublicCard::Archive { name, .. } => format!("{name}.archive"),
+            PublicCard::Offer { name, .. } => format!("{name}.offer"),
         }
     }
 
@@ -141,7 +146,8 @@ impl PublicCard {
             PublicCard::Operator { identity, .. }
             | PublicCard::Account { identity, .. }
             | PublicCard::Gateway { identity, .. }
-            | PublicCard::Archive { identity, .. } => *identity,
+            | PublicCard::Archive { identity, .. }
+            | PublicCard::Offer { identity, .. } => *identity,
         }
     }
 

@@ -132,7 +132,7 @@ fn a_repeat_does_not_waive_again_what_a_replacement_has_kept() {
     amend(&site, "D/08-01 --waive --key w").ok();
     site.run("account", "book --key second --replaces first hotel=keep0 hotel:home").ok();
     site.run("account", "book --key third --replaces second --hold-ms 600000 hotel:home").ok();
-    amend(&site, "D/08-01 --waive --key w").ok();
+    amend(&site, "D/08-01 --waive --key w").exits(3);
     site.run("account", "confirm third --partition hotel").ok();
 }
 
@@ -142,6 +142,7 @@ fn a_repeat_leaves_the_bookings_that_came_after_the_first_run() {
     book(&site, "early", &[(&["D/08-01"], 1)]);
     amend(&site, "D/08-01 --to S/08-01 --keep-open --key k").ok();
     book(&site, "late", &[(&["D/08-01"], 2)]);
+    amend(&site, "--partition hotel --account marketplace --booking early --leg 0 --to D/08-01 --to-units 3").ok();
     assert!(amend(&site, "D/08-01 --to S/08-01 --keep-open --key k").exits(3).out.contains("needs another key"));
-    assert_eq!(["early", "late"].map(|key| rooms(&site, key)), ["S/08-01:1", "D/08-01:2"]);
+    assert_eq!(["early", "late"].map(|key| rooms(&site, key)), ["D/08-01:3", "D/08-01:2"]);
 }

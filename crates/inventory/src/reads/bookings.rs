@@ -11,6 +11,8 @@ use crate::inventory::Inventory;
 use crate::reads::{Moment, View};
 use crate::records::by_pool::{Search, read_holds};
 use crate::records::format::{Answer, Head, Name, Ordinal, Role, head_of};
+use crate::records::{Found, Records};
+
 use crate::records::live::Live;
 use crate::state::mirrored::AccountState;
 
@@ -35,6 +37,23 @@ fn only(state: BookingState) -> Booking {
         on_revoke: None,
         terms: None,
     }
+}
+
+/// When a leg of the booking last got wanted units other than those that it had.
+fn last_gain_ms(records: &Records, found: &Found, is_wanted: impl Fn(&Held<Var>) -> bool) -> Option<u64> {
+    let booking = found.first.as_ref()?.0;
+    let first = records.answer(booking)?;
+    let (mut had, mut since_ms) =
+        (Vec::from_iter(first.holds.iter().filter(|held| is_wanted(held)).cloned()), first.time_ms.0);
+    for (_, amended) in found.amendments(records, booking) {
+        let now = Vec::from_iter(amended.holds.into_iter().filter(&is_wanted));
+        if now.iter().any(|held| !had.contains(held)) {
+            since_ms = amended.moment.0.0;
+        }
+        had.retain(|held| held.leg != amended.leg);
+        had.extend(now);
+    }
+    Some(since_ms).filter(|&time_ms| time_ms > 0)
 }
 
 impl Inventory {
@@ -153,15 +172,7 @@ impl Inventory {
         let accounts: BTreeMap<u64, &String> =
             committed.summary.accounts.iter().map(|(name, &number)| (number.into(), name)).collect();
         let records = &self.book.state.records;
-        let since_ms = |name: &Name| {
-            let found = records.find(name, committed.records.end);
-            let booking = found.first.as_ref()?.0;
-            let made = records.answer(booking).filter(|first| first.holds.iter().any(is_wanted));
-            let mut moves = found.amendments(records, booking).filter(|(_, one)| one.holds.iter().any(is_wanted));
-            made.map(|first| first.time_ms.0)
-                .or_else(|| Some(moves.next()?.1.moment.0.0))
-                .filter(|&time_ms| time_ms > 0)
-        };
+        let since_ms = |name: &Name| last_gain_ms(records, &records.find(name, committed.records.end), is_wanted);
         let listed = |account: &str, head: &Head, holds: &[Held<Var>]| {
             let key = holds.iter().any(is_wanted).then(|| head.name.key.to_string())?;
             let details = self.read_legs(ledger, account, &key, at);
@@ -215,14 +226,9 @@ impl Inventory {
     fn waived_legs(&self, name: &Name, shown: &Booking, end: Ordinal) -> Vec<u16> {
         let records = &self.book.state.records;
         let Ok(live) = Live::find(records, name.clone(), end) else { return Vec::new() };
-        let amendments = live.amendments(records, end);
-        let was_waived = |leg| amendments.iter().any(|amended| amended.waives && amended.leg == leg);
-        // A kept leg has no record of its waiver. Another would do nothing but end the held replacement.
-        let is_free = |leg| {
-            live.answer.trailer.cancel_until.iter().all(|(own, _)| *own != leg) && live.partner(records, end).is_some()
-        };
-        let legs = BTreeSet::from_iter(shown.holds.iter().map(|hold| hold.leg));
-        legs.into_iter().filter(|&leg| was_waived(leg) || is_free(leg)).map(u16::from).collect()
+        let legs =
+            live.amendments(records, end).into_iter().filter(|amended| amended.waives).map(|amended| amended.leg);
+        legs.filter(|&leg| shown.holds.iter().any(|hold| hold.leg == leg)).map(u16::from).collect()
     }
 
     /// A booking as a ledger's operator may see it.
