@@ -78,6 +78,7 @@ mod schedule;
 mod status;
 mod steps;
 mod storage;
+mod strangers;
 mod sync;
 #[cfg(test)]
 mod testing;

@@ -280,7 +280,7 @@ fn no_other_plan_is_signed_while_a_finish_is_about_to_deliver_its_handovers() {
     }
     site.sign("a", "first").ok();
     let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
-    settle_on(&network, &PlanFile::read(&site.path("first"), &network).unwrap().plan, &[site.path("first.a")]).unwrap();
+    settle_on(&network, &PlanFile::read(&site.path("first"), &network).unwrap(), &[site.path("first.a")]).unwrap();
     site.kill("a");
     site.start("a");
     site.sign_anew("a", "second").fails_with("has begun to carry out another plan");
