@@ -7,13 +7,13 @@ use chimera_types::{
     Party, Rejection, SetId, Unproven, Views,
 };
 
-use crate::config::HOT_CHUNKS_DEFAULT;
 use crate::executor::execute::Failure;
 use crate::inventory::Inventory;
 use crate::local::import::Checks;
 use crate::local::opened::Opened;
 use crate::policy::restoring::Page;
 use crate::state::track::Track;
+use crate::storage::Activity;
 
 impl Application for Inventory {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
@@ -79,7 +79,6 @@ impl Application for Inventory {
     }
 
     fn prune(&mut self, root: &Hash) {
-        let hot_chunks = self.config.cold.as_ref().map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks);
         let on_book = self.book.ancestors(*root);
         self.set_forks_aside(&on_book);
         self.history.note_prunings(&on_book);
@@ -93,7 +92,7 @@ impl Application for Inventory {
         for (block, _) in
             self.blocks.extract_if(.., |block, _| self.sides.iter().all(|side| side.mark(block).is_none()))
         {
-            self.history.retire(block, on_book.contains(&block), hot_chunks);
+            self.history.retire(block, on_book.contains(&block));
         }
     }
 
@@ -185,6 +184,13 @@ impl Inventory {
         let first = self.execute_block(&header.draft, entries, checks, Some(&header.results));
         let judged = self.guess_verdicts(header, entries, checks, first);
         self.guess_again(header, entries, checks, judged)
+    }
+
+    /// The partition may be about to become idle, so it gives up the memory that others may need.
+    pub fn rest(&mut self) {
+        self.book.state.records.fit_budget(Activity::Resting);
+        self.sides.iter_mut().for_each(|side| side.state.keys.fit_budget(Activity::Resting));
+        self.history.fit_budget(Activity::Resting);
     }
 
     pub(crate) fn has_owners_to_find(&self) -> bool {

@@ -74,4 +74,4 @@ pub use crate::reads::supply::{CappedPools, Holdings, Listing, Sight, Supply};
 pub use crate::reads::{Counts, Fate, Moment, SearchPage, View};
 pub use crate::records::receipts::Receipts;
 pub use crate::state::size::SIDE_BYTES_DEFAULT;
-pub use crate::storage::ColdStorage;
+pub use crate::storage::{ColdStorage, MemoryBudget};

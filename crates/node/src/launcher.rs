@@ -42,6 +42,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub contacts: Contacts,
     pub lookout: SharedLookout,
     pub pools: Pools,
+    pub memory: chimera_inventory::MemoryBudget,
     /// Those of the common workers, by their trunks' numbers.
     pub porches: Vec<Porch<H>>,
     pub workers: Mutex<Vec<JoinHandle<()>>>,

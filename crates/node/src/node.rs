@@ -191,6 +191,7 @@ impl<R: Send + 'static> Node<R> {
             pools: Pools::new(&shared.shutdown),
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
+            memory: Default::default(),
             started: Default::default(),
             parcels: Default::default(),
             taken_parcels: Default::default(),

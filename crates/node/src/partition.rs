@@ -128,7 +128,11 @@ fn open_replica<H: Hook>(
         snapshot_work: SNAPSHOT_WORK_DEFAULT,
         side_bytes_max: SIDE_BYTES_DEFAULT,
         quota_bytes: chimera_types::QUOTA_BYTES,
-        cold: Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT }),
+        cold: Some(ColdStorage {
+            piece_store: Arc::new(store.pieces()),
+            hot_chunks: HOT_CHUNKS_DEFAULT,
+            budget: launcher.memory.clone(),
+        }),
     };
     let app = match launcher.mirrors() {
         false => Inventory::new(network.clone(), partition, inventory),
@@ -242,7 +246,9 @@ impl<H: Hook> Partition<H> {
     /// Lets go of files and buffers. See [`Store::rest`].
     pub fn rest(&mut self) -> Option<Job> {
         self.frames = Frames::default();
-        self.replica.lock().disk_mut().rest()
+        let mut replica = self.replica.lock();
+        replica.app_mut().rest();
+        replica.disk_mut().rest()
     }
 
     pub fn next_scrub(&self) -> Option<chimera_store::Scrub> {

@@ -116,7 +116,11 @@ fn cluster_with_a_cold_record() -> Cluster {
     let mut cluster = Cluster::new(&FOUR, &FOUR);
     cluster.start_first(0);
     let keep_nothing_hot = |replica: &mut Replica| {
-        let cold = Some(ColdStorage { piece_store: Arc::new(replica.disk_mut().pieces()), hot_chunks: 0 });
+        let cold = Some(ColdStorage {
+            piece_store: Arc::new(replica.disk_mut().pieces()),
+            hot_chunks: 0,
+            budget: Default::default(),
+        });
         let config = Config { cold, ..replica.app().config.clone() };
         *replica.app_mut() = Inventory::new(replica.app().network().clone(), BOTH, config);
     };

@@ -299,7 +299,7 @@ impl World {
         // Some replicas drop all the records that they can from memory, and must still agree with the rest.
         let piece_store = Arc::new(WatchedPieceStore(store.pieces(), self.read_cold.clone()));
         let reads_cold = seed[0] % 3 > 0;
-        let cold = reads_cold.then_some(ColdStorage { piece_store, hot_chunks: 0 });
+        let cold = reads_cold.then_some(ColdStorage { piece_store, hot_chunks: 0, budget: Default::default() });
         let (keep_receipts, keys) = (process.adversary != Some(Adversary::Withholder), self.keys_of(id, partition));
         let config = chimera_inventory::Config { keep_receipts, ..self.inventory_config(seed, cold) };
         let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();

@@ -38,7 +38,11 @@ pub fn network() -> Arc<Network> {
 }
 
 fn inventory(network: &Arc<Network>, partition: PartitionId, store: &Store) -> Inventory {
-    let cold = Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: HOT_CHUNKS_DEFAULT });
+    let cold = Some(ColdStorage {
+        piece_store: Arc::new(store.pieces()),
+        hot_chunks: HOT_CHUNKS_DEFAULT,
+        budget: Default::default(),
+    });
     Inventory::new(network.clone(), partition, config(cold))
 }
 

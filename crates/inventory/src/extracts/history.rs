@@ -10,6 +10,7 @@ use chimera_ops::codec::Var;
 use chimera_types::merkle::{Crown, Tree};
 use chimera_types::{Alias, Hash, Height, LedgerId, PartitionId, ValidatorSet};
 
+use crate::config::HOT_CHUNKS_DEFAULT;
 use crate::extracts::effects::Packer;
 use crate::extracts::extract;
 use crate::extracts::extract::{Keys, Part, SideNews, StarNews};
@@ -22,7 +23,7 @@ use crate::records::format::{Ordinal, Pruned};
 use crate::records::receipts::{Placed, Receipts};
 use crate::state::mirrored::Listed;
 use crate::state::side::{Side, SideMark};
-use crate::storage::{CHUNK_ITEMS, Chunk};
+use crate::storage::{Activity, CHUNK_ITEMS, Chunk, Claim, ColdStorage};
 
 /// Recent blocks keep at most this much for each chunk of records that stays in memory. By default that is 48 MB, or about five
 /// seconds at 25,000 bundles a second.
@@ -94,6 +95,8 @@ pub struct Kept {
 pub struct History {
     pub blocks: BTreeMap<Hash, Kept>,
     pub recent: Recent,
+    recent_bytes_max: usize,
+    claim: Claim,
     /// Chunks as they were before committed blocks pruned them, while some block here has records in them.
     pub unpruned: BTreeMap<u64, Chunk>,
     forgotten: Height,
@@ -125,6 +128,12 @@ pub fn tree(public: &[u8], parts: &[Part]) -> Tree {
 }
 
 impl History {
+    pub fn new(cold: Option<&ColdStorage>) -> History {
+        let recent_bytes_max = cold.map_or(HOT_CHUNKS_DEFAULT, |cold| cold.hot_chunks) * RECENT_BYTES_PER_HOT_CHUNK;
+        let claim = cold.map(|cold| cold.budget.claim()).unwrap_or_default();
+        History { recent_bytes_max, claim, ..History::default() }
+    }
+
     pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
         self.recent.on_block(source.time_ms);
         let crown = Crown::of(&made.tree);
@@ -136,17 +145,23 @@ impl History {
     }
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
-    pub fn retire(&mut self, block: Hash, committed: bool, hot_chunks: usize) {
+    pub fn retire(&mut self, block: Hash, committed: bool) {
         let Some(Kept { source, made, set_aside, receipts, .. }) = self.blocks.get_mut(&block) else { return };
         made.take_if(|_| committed || source.book.is_none());
         set_aside.take_if(|_| committed);
         source.book.iter_mut().for_each(|book| book.replaced.clear());
         let bytes = receipts.as_ref().map_or(0, |receipts| receipts.size());
         self.recent.push(Retired { block, time_ms: source.time_ms, bytes });
+        self.fit_budget(Activity::Working);
+    }
+
+    pub fn fit_budget(&mut self, activity: Activity) {
         // A gateway that has to fetch a block asks only after its decision, so there must always be room for some.
-        while let Some(oldest) = self.recent.pop_excess(hot_chunks.max(1) * RECENT_BYTES_PER_HOT_CHUNK) {
+        let room = self.claim.room(activity).min(self.recent_bytes_max).max(RECENT_BYTES_PER_HOT_CHUNK);
+        while let Some(oldest) = self.recent.pop_excess(room) {
             self.blocks.entry(oldest.block).and_modify(|kept| kept.receipts = None);
         }
+        self.claim.hold(self.recent.bytes());
     }
 
     pub fn forget(&mut self, up_to: Height) {

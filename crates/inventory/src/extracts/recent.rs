@@ -52,6 +52,10 @@ impl Recent {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn feeds_gateway(&self) -> bool {
         self.newest_ms < self.feeds_until_ms.load(Relaxed)
     }

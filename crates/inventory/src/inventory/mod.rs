@@ -141,6 +141,7 @@ impl Inventory {
         extracts: Option<Hash>,
     ) -> Inventory {
         let mut inventory = Inventory {
+            history: History::new(config.cold.as_ref()),
             network,
             partition,
             catalogs: sides.iter().map(|side| Catalog::of(&side.pools, config.workers())).collect(),
@@ -157,7 +158,6 @@ impl Inventory {
             commands: Commands::default(),
             scratch: Scratch::default(),
             mirror: None,
-            history: History::default(),
             exports: Exports::default(),
         };
         let commitment = inventory.commitment(0..inventory.sides.len(), inventory.book.state.summary.heads, extracts);

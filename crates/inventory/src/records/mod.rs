@@ -30,11 +30,10 @@ use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Name, Ordinal, Revocation, Role, UNDECODABLE, head_of};
 pub use crate::records::found::Found;
 use crate::storage::{
-    BlobReader, CHUNK_ITEMS, Chunk, Chunks, Digester, Entries, Full, GROUP_ITEMS, Index, POSITION_BITS, Probe,
+    Activity, BlobReader, CHUNK_BYTES_FULL, CHUNK_ITEMS, Chunk, Chunks, Digester, Entries, Full, GROUP_ITEMS, Index,
+    POSITION_BITS, Probe,
 };
 
-/// A chunk ends early at this size, so that filling, copying or pruning one is quick whatever its records are like.
-const CHUNK_BYTES_FULL: usize = 4 << 20;
 /// An operation's size pays for reading a record of this size from memory, or a group of 16 of them from the disk.
 const ORDINARY_BYTES: usize = 256;
 const DECODED_BYTES_PER_WORK: usize = 8;
@@ -460,6 +459,10 @@ impl Records {
 
     pub fn chill(&mut self, stored: &BTreeSet<Hash>) {
         self.chunks.chill(stored);
+    }
+
+    pub fn fit_budget(&mut self, activity: Activity) {
+        self.chunks.fit_budget(activity);
     }
 
     pub fn freeze(&self) -> impl Iterator<Item = Piece> + Send + use<> {

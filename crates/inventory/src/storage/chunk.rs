@@ -8,6 +8,8 @@ use std::ops::Range;
 use super::{Blob, PREFIX_BYTES};
 
 pub const CHUNK_ITEMS: u64 = 8_192;
+/// A chunk ends early at this size, so that filling, copying or pruning one is quick whatever its records are like.
+pub const CHUNK_BYTES_FULL: usize = 4 << 20;
 pub const GROUP_ITEMS: usize = 16;
 /// Where the table of groups starts in the whole blob.
 pub(super) const GROUPS_AT: usize = PREFIX_BYTES + size_of::<u64>() + WORD_BYTES;

@@ -8,7 +8,10 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use chimera_types::{Hash, Piece, Rules};
 use prefetch_index::prefetch_index;
 
-use super::{Address, Blob, BlobReader, CHUNK_ITEMS, Chunk, ColdReader, ColdStorage, GROUP_ITEMS, OpenChunk, Postings};
+use super::{
+    Activity, Address, Blob, BlobReader, CHUNK_BYTES_FULL, CHUNK_ITEMS, Chunk, Claim, ColdReader, ColdStorage,
+    GROUP_ITEMS, OpenChunk, Postings,
+};
 
 const NO_READER: &str = "a chunk becomes cold only if there is a reader";
 
@@ -30,6 +33,8 @@ pub struct Full {
     pub time_ms: u64,
     pub count: usize,
     place: Place,
+    /// Whether the newest snapshot on disk is known to have it.
+    is_stored: bool,
     /// Filled in before the address, and so while the chunk is still in memory.
     digests: Arc<OnceLock<Digests>>,
     /// Filled in likewise, unless they are needed sooner.
@@ -49,6 +54,7 @@ impl From<Chunk> for Full {
             time_ms: chunk.time_ms(),
             count: chunk.count(),
             place: Place::Hot(chunk, Arc::default()),
+            is_stored: false,
             digests: Arc::default(),
             postings: Arc::default(),
         }
@@ -116,14 +122,30 @@ impl Full {
             .collect()
     }
 
-    /// Drops the bytes if all their pieces are stored. Empty chunks can be alike, so a piece needn't be their own.
+    /// Drops the bytes if all their pieces are stored.
     pub(super) fn chill(&mut self, is_stored: impl Fn(&Hash) -> bool) {
+        self.note_stored(is_stored);
+        self.drop_if_stored();
+    }
+
+    /// Empty chunks can be alike, so a piece needn't be their own.
+    fn note_stored(&mut self, is_stored: impl Fn(&Hash) -> bool) {
+        if let Place::Hot(_, address) = &self.place {
+            self.is_stored =
+                address.get().is_some_and(|address| self.count > 0 && address.pieces.iter().all(is_stored));
+        }
+    }
+
+    fn drop_if_stored(&mut self) {
         if let Place::Hot(_, address) = &self.place
-            && let Some(address) =
-                address.get().filter(|address| self.count > 0 && address.pieces.iter().all(is_stored))
+            && let Some(address) = address.get().filter(|_| self.is_stored)
         {
             self.place = Place::Cold(address.clone());
         }
+    }
+
+    fn bytes_in_memory(&self) -> usize {
+        if let Place::Hot(chunk, _) = &self.place { chunk.0.whole().len() } else { 0 }
     }
 }
 
@@ -134,11 +156,16 @@ pub struct Chunks {
     /// Without one, every chunk stays in memory.
     cold: Option<ColdReader>,
     poster: Option<Poster>,
+    /// For the chunks that are in memory although a snapshot has them.
+    claim: Claim,
+    /// Whether a snapshot has been stored since it was made. Until then those are the ones that were restored, which can't be dropped yet.
+    has_stored: bool,
 }
 
 impl Chunks {
     pub fn new(cold: Option<ColdStorage>, poster: Poster) -> Chunks {
-        Chunks { cold: cold.map(ColdReader::new), poster: Some(poster), ..Chunks::default() }
+        let claim = cold.as_ref().map(|cold| cold.budget.claim()).unwrap_or_default();
+        Chunks { cold: cold.map(ColdReader::new), poster: Some(poster), claim, ..Chunks::default() }
     }
 
     pub fn len(&self) -> u64 {
@@ -284,8 +311,25 @@ impl Chunks {
     /// Every later snapshot has such a chunk too, until it is replaced here, so its pieces are kept for that long.
     pub fn chill(&mut self, stored: &BTreeSet<Hash>) {
         let Some(cold) = &self.cold else { return };
+        self.full.iter_mut().for_each(|full| full.note_stored(|piece| stored.contains(piece)));
         let old = self.full.len().saturating_sub(cold.storage.hot_chunks);
-        self.full[..old].iter_mut().for_each(|full| full.chill(|piece| stored.contains(piece)));
+        self.full[..old].iter_mut().for_each(Full::drop_if_stored);
+        self.has_stored = true;
+        self.fit_budget(Activity::Working);
+    }
+
+    /// Drops the oldest of the other such chunks, until the rest fit.
+    pub fn fit_budget(&mut self, activity: Activity) {
+        let Some(cold) = self.cold.as_ref().filter(|_| self.has_stored) else { return };
+        let (room, mut held, mut wanted) = (self.claim.room(activity), 0, 0);
+        for full in self.full.iter_mut().rev().take(cold.storage.hot_chunks).filter(|full| full.is_stored) {
+            wanted += full.bytes_in_memory();
+            if wanted > room {
+                full.drop_if_stored();
+            }
+            held += full.bytes_in_memory();
+        }
+        self.claim.hold(held);
     }
 
     pub fn freeze(&self) -> impl Iterator<Item = Piece> + Send + use<> {
@@ -322,6 +366,10 @@ impl Chunks {
             Rules::V1 => reader.value().map(|count| (count, std::iter::once(0..count).collect()))?,
             _ => reader.value()?,
         };
+        let hot_chunks = self.cold.as_ref().map_or(0, |cold| cold.storage.hot_chunks);
+        let hot_chunks = hot_chunks.min(self.claim.room(Activity::Resting) / CHUNK_BYTES_FULL).min(count as usize);
+        // Other partitions are being restored at the same time.
+        self.claim.hold(hot_chunks * CHUNK_BYTES_FULL);
         for run in runs.into_iter().chain(std::iter::once(count..count)) {
             if run.start < self.full.len() as u64 || run.end > count {
                 return Err("the snapshot's chunks are out of order".into());
@@ -331,7 +379,7 @@ impl Chunks {
                 let (number, chunk) = (run.start + position, Chunk(blob));
                 let (findings, mut full) = (study(&chunk, number * CHUNK_ITEMS)?, Full::from(chunk));
                 full.post(self.poster);
-                if let Some(cold) = self.cold.as_ref().filter(|cold| count - number > cold.storage.hot_chunks as u64) {
+                if let Some(cold) = self.cold.as_ref().filter(|_| count - number > hot_chunks as u64) {
                     full.digest(number, digester);
                     full.chill_if_shelved(cold);
                 }
@@ -342,6 +390,7 @@ impl Chunks {
                 learn(findings);
             })?;
         }
+        self.claim.hold(self.full.iter().rev().take(hot_chunks).map(Full::bytes_in_memory).sum());
         let open = Chunk(reader.blob()?);
         learn(study(&open, self.len())?);
         self.reopen(&open);

@@ -12,14 +12,15 @@ use std::sync::{Arc, Mutex, PoisonError};
 use chimera_types::{Hash, PIECE_BYTES_MAX, PieceStore};
 use crc32c::crc32c;
 
-use super::{Blob, Chunk, GROUP_ITEMS, item_in};
+use super::{Blob, Chunk, GROUP_ITEMS, MemoryBudget, item_in};
 
 /// Where old records are read from once a snapshot has them.
 #[derive(Clone)]
 pub struct ColdStorage {
     pub piece_store: Arc<dyn PieceStore>,
-    /// The newest chunks, of 8,192 records each, stay in memory.
+    /// The newest chunks, of 8,192 records each, stay in memory as far as the budget allows.
     pub hot_chunks: usize,
+    pub budget: MemoryBudget,
 }
 
 thread_local! {

@@ -1,6 +1,7 @@
 //! Containers that know nothing of travel: cheap to freeze for a snapshot, and free of long pauses.
 
 mod blob;
+mod budget;
 mod chunk;
 mod chunks;
 mod cold;
@@ -14,6 +15,7 @@ mod tombstones;
 mod tree;
 
 pub use blob::*;
+pub use budget::*;
 pub use chunk::*;
 pub use chunks::*;
 pub use cold::*;

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use chimera_inventory::{Audience, ColdStorage, Config, Inventory, RETENTION_MS, View};
+use chimera_inventory::{Audience, ColdStorage, Config, Inventory, MemoryBudget, RETENTION_MS, View};
 use chimera_ops::{BookingState, Bookmark, FeedCursor, Search};
 use chimera_store::{Directory, Durability, MemoryDirectory, Store};
 use chimera_types::{Application, Block, Disk, Hash, Height, PIECE_BYTES_MAX, Piece};
@@ -24,9 +24,13 @@ pub struct Frugal {
 
 impl Frugal {
     pub fn new(chain: &Chain) -> Frugal {
+        Frugal::keeping(chain, 0, MemoryBudget::default())
+    }
+
+    fn keeping(chain: &Chain, hot_chunks: usize, budget: MemoryBudget) -> Frugal {
         let directory = MemoryDirectory::default();
         let store = Store::open_in(Arc::new(directory.clone()), Durability::Synced).unwrap();
-        let cold = Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks: 0 });
+        let cold = Some(ColdStorage { piece_store: Arc::new(store.pieces()), hot_chunks, budget });
         let config = Config {
             seed: [5; 16],
             keep_receipts: false,
@@ -119,6 +123,32 @@ fn cold_records_are_repeated_cancelled_read_and_pruned_like_others() {
     frugal.assert_same_feed(world.main());
     assert_eq!(frugal.app.read_booking(ACCOUNT, "1-0").state, BookingState::Unknown);
     assert_eq!(frugal.app.read_booking(ACCOUNT, "lasting").holds.len(), 3);
+}
+
+#[test]
+fn the_replicas_of_a_process_keep_stored_records_in_memory_only_within_one_budget() {
+    let mut world = busy_world();
+    let roomy = MemoryBudget::default();
+    let mut alone = Frugal::keeping(world.main(), 160, roomy.clone());
+    next_snapshot(world.main());
+    alone.follow(world.main());
+    let (limit, budget) = (3 * roomy.used(), MemoryBudget::new(3 * roomy.used()));
+    let mut all = Vec::from_iter((0..5).map(|_| Frugal::keeping(world.main(), 160, budget.clone())));
+    for replica in &mut all {
+        replica.follow(world.main());
+        replica.app.rest();
+    }
+    assert!((1..=limit / 2).contains(&budget.used()), "{} of {limit}", budget.used());
+
+    revisit(world.main());
+    next_snapshot(world.main());
+    for replica in all.iter_mut().chain([&mut alone]) {
+        replica.follow(world.main());
+        replica.assert_same_feed(world.main());
+    }
+    assert_eq!([alone.cold.len(), all[0].cold.len(), all[4].cold.len()], [0, 0, 2]);
+    drop(all);
+    assert_eq!(budget.used(), 0);
 }
 
 #[test]
