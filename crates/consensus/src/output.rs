@@ -18,6 +18,8 @@ pub enum Output {
     Executed {
         hash: Hash,
         block: Arc<Block>,
+        /// Of its entries, as far as this replica is shown them.
+        authors: Vec<chimera_types::Party>,
     },
     /// One ledger has decided a block.
     Decided {

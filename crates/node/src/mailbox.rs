@@ -97,7 +97,7 @@ impl Allowances {
     }
 }
 
-fn weight(event: &Event) -> usize {
+pub(crate) fn weight(event: &Event) -> usize {
     EVENT_BYTES + if let Event::Frame(_, frame) = event { frame.len() } else { 0 }
 }
 

@@ -29,7 +29,7 @@ use crate::old_handovers::Keeper;
 use crate::peers::Peers;
 use crate::report::{Report, routine};
 use crate::storage::{Letter, Storage};
-use crate::worker::{Links, Tools};
+use crate::worker::{Links, Tools, Users};
 use crate::writes::Writes;
 use crate::{Hook, Relayer, Replica, SharedReplica, random};
 
@@ -49,6 +49,7 @@ pub(crate) struct Partition<H: Hook> {
     /// When the next turn is due, unless an input calls for one.
     turn_at: Duration,
     is_on_probation: bool,
+    pub users: Users,
     /// All sides that this process has opened here have begun.
     has_begun: bool,
     /// The births have been told that the log has a vote or a decided block.
@@ -204,6 +205,7 @@ impl<H: Hook> Partition<H> {
             has_begun: false,
             is_recorded: false,
             has_decided: false,
+            users: Users::default(),
             is_on_probation: !launcher.is_wanted(id) || (id.is_opened() && launcher.mirrors()),
             openings_shown: 0,
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
@@ -478,7 +480,8 @@ impl<H: Hook> Partition<H> {
             self.record_log();
         }
         for output in &news {
-            if let Output::Executed { block, .. } = output {
+            if let Output::Executed { block, authors, .. } = output {
+                self.users.note_block(authors, block.header.draft.time_ms);
                 self.load.on_block(block.size(), block.header.draft.time_ms);
             }
             if let Output::Noted(Note::DivergedWithoutSnapshot(height)) = output {

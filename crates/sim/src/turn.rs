@@ -121,7 +121,7 @@ impl World {
                 let host = self.host(seat);
                 host.held.push_back((host.replica.disk_mut().ticket(), to, message));
             }
-            Output::Executed { hash, block } => {
+            Output::Executed { hash, block, .. } => {
                 ensure!(
                     self.meddling.inflated != Some(hash),
                     "P7: {seat:?} has appended more records than a block can"

@@ -375,10 +375,14 @@ impl Executor {
         if Rules::numbered(next_rules).is_none() {
             around.outbox.note(Note::UnknownRules(next_rules));
         }
-        let Execution { next_sets, frozen, footprint, concerns, .. } = execution;
+        let Execution { next_sets, frozen, footprint, concerns, work, .. } = execution;
         around.quota.charge_for_block(hash, &block, footprint);
         let node = Node::new(hash, block.clone(), position);
         around.chain.insert(Node { entry_hashes, next_sets, frozen, concerns, ..node });
-        around.outbox.emit(Output::Executed { hash, block });
+        around.outbox.emit(Output::Executed {
+            hash,
+            block,
+            authors: work.iter().map(|served| served.author).collect(),
+        });
     }
 }

@@ -346,7 +346,7 @@ impl Batcher {
             return self.placements.clear();
         }
         match (output, self.owner) {
-            (Output::Executed { hash, block }, _) => self.place(hash, block.header.draft.height, context),
+            (Output::Executed { hash, block, .. }, _) => self.place(hash, block.header.draft.height, context),
             (Output::Decided { ledger, hash, .. }, Some(own)) if *ledger == own => self.finish(hash, context),
             (Output::Decided { ledger, hash, block }, None) => self.follow(*ledger, hash, &block.header.draft, context),
             (Output::Committed { hash, .. }, None) => self.finish(hash, context),

@@ -96,7 +96,7 @@ impl Sender {
         let app = context.replica.app();
         match output {
             _ if self.batches.is_empty() => {}
-            Output::Executed { hash, block } if let Some(receipts) = app.receipts(hash) => {
+            Output::Executed { hash, block, .. } if let Some(receipts) = app.receipts(hash) => {
                 let height = block.header.draft.height;
                 for (entry, id) in receipts.entries().enumerate() {
                     let Some(batch) = self.batches.get_mut(&id) else { continue };

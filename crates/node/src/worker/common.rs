@@ -24,6 +24,10 @@ const BUSY_CPU_MIN: Duration = Duration::from_millis(100);
 /// Until then moving costs more than it saves: handshakes, and a second thread for each frame to the peers that haven't.
 const CROWDED_CPU_MIN: Duration = Duration::from_secs(1);
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
+/// Then the links are read again, so that a party with little to do gets its next turn. Beyond so many bytes of frames, they
+/// wait in the links instead.
+const ROUND_CPU_MAX: Duration = Duration::from_millis(5);
+const WAITING_BYTES_MAX: usize = 8 << 20;
 /// Further busy partitions of one trunk stay where they are.
 const AWAY_MAX: usize = 32;
 
@@ -111,16 +115,18 @@ pub(crate) fn start_common<H: Hook>(launcher: &Arc<Launcher<H>>, number: u8, end
 
 impl<H: Hook> Common<H> {
     fn run(mut self) -> Result<()> {
-        let (mut events, mut ready) = (Vec::new(), Vec::new());
+        let mut events = Vec::new();
         while !self.worker.has_ended() {
             self.worker.wait(self.parked.front().map(|parked| parked.until), &mut events)?;
             if self.worker.tools.links.endpoint.take_call() {
                 self.clear_porch()?;
             }
             events.drain(..).for_each(|event| self.sort(event));
-            std::mem::swap(&mut ready, &mut self.worker.ready);
-            let mut cpu = if ready.is_empty() { Duration::ZERO } else { cpu_time() };
-            for id in ready.drain(..) {
+            let began = if self.worker.ready.is_empty() { Duration::ZERO } else { cpu_time() };
+            let mut cpu = began;
+            while (cpu < began + ROUND_CPU_MAX || self.worker.waiting_bytes > WAITING_BYTES_MAX)
+                && let Some(id) = self.worker.ready.pop()
+            {
                 let (goes_on, before) = (self.worker.visit(id)?, std::mem::replace(&mut cpu, cpu_time()));
                 if goes_on {
                     self.charge(id, cpu - before)?;

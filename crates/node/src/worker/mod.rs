@@ -5,6 +5,7 @@
 
 mod common;
 mod links;
+mod rota;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,11 +19,13 @@ use chimera_types::PartitionId;
 use self::common::Usage;
 pub(crate) use self::common::{Arrival, Porch, start_common};
 pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
+use self::rota::Rota;
+pub(crate) use self::rota::Users;
 use self::upkeep::Upkeep;
 use crate::Hook;
 use crate::journals::SharedLog;
 use crate::launcher::Launcher;
-use crate::mailbox::Calls;
+use crate::mailbox::{Calls, weight};
 use crate::partition::{Next, Partition};
 use crate::rate_limiter::{RateLimiter, cpu_time};
 
@@ -58,8 +61,9 @@ struct Worker<H: Hook> {
     tools: Tools,
     residents: BTreeMap<PartitionId, Resident<H>>,
     agenda: BTreeSet<(Instant, PartitionId)>,
-    /// Those to visit in this round.
-    ready: Vec<PartitionId>,
+    ready: Rota,
+    /// Of the events that wait for their visits.
+    waiting_bytes: usize,
     upkeep: Upkeep,
 }
 
@@ -68,7 +72,7 @@ impl<H: Hook> Worker<H> {
         launcher.shared.shutdown.wake_at_end(trunk, Some(calls.waker.clone()));
         let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None };
         let (residents, agenda, ready) = Default::default();
-        Ok(Worker { launcher, trunk, calls, tools, residents, agenda, ready, upkeep: Upkeep::new()? })
+        Ok(Worker { launcher, trunk, calls, tools, residents, agenda, ready, waiting_bytes: 0, upkeep: Upkeep::new()? })
     }
 
     fn has_ended(&self) -> bool {
@@ -89,11 +93,14 @@ impl<H: Hook> Worker<H> {
         partition
     }
 
-    /// Has a partition visited in this round, if it lives here.
+    /// Has a partition visited in its turn, if it lives here.
     fn call(&mut self, id: PartitionId, event: Option<Event>) {
         if let Some(resident) = self.residents.get_mut(&id) {
+            self.waiting_bytes += event.as_ref().map_or(0, weight);
             resident.events.extend(event);
-            self.ready.extend((!std::mem::replace(&mut resident.is_ready, true)).then_some(id));
+            if !std::mem::replace(&mut resident.is_ready, true) {
+                self.ready.push(id, &resident.partition.users);
+            }
         }
     }
 
@@ -106,7 +113,12 @@ impl<H: Hook> Worker<H> {
         self.tools.rate_limiter.begin_round(now);
         called.into_iter().for_each(|id| self.call(id, None));
         let due = self.agenda.iter().take_while(|(due, _)| *due <= now).take(TIMERS_PER_ROUND_MAX);
-        Vec::from_iter(due.map(|(_, id)| *id)).into_iter().for_each(|id| self.call(id, None));
+        for entry @ (_, id) in Vec::from_iter(due.copied()) {
+            // Its turn may be rounds away, and it must not hide the timers behind it until then.
+            self.agenda.remove(&entry);
+            self.residents.entry(id).and_modify(|resident| resident.due = None);
+            self.call(id, None);
+        }
         Ok(())
     }
 
@@ -114,6 +126,7 @@ impl<H: Hook> Worker<H> {
     fn visit(&mut self, id: PartitionId) -> Result<bool> {
         let resident = self.residents.get_mut(&id).expect("it leaves only after a visit");
         resident.is_ready = false;
+        self.waiting_bytes -= resident.events.iter().map(weight).sum::<usize>();
         let Next::Visit(due) = resident.partition.visit(&mut self.tools, &mut resident.events)? else {
             return Ok(false);
         };
