@@ -10,4 +10,4 @@
 
 **Cost.** The history leaves out, with a warning, a partition whose charter the command lacks.
 
-**Test.** `a_history_that_lists_an_opened_partition_still_teaches_the_listed_ones` in `client/tests/client/catching_up.rs`.
+**Test.** `a_history_that_lists_an_opened_partition_still_teaches_the_listed_ones` in `client/tests/client/catching_up.rs`, and `a_saved_history_verifies_an_opened_partitions_bookings_across_a_change_of_validators` for the command.

@@ -10,4 +10,4 @@
 
 **Cost.** None that was measured.
 
-**Test.** Only the script `new-gateway-never-follows-partners-partition` shows it, since it is a race between threads.
+**Test.** `an_operators_gateway_on_an_empty_disk_follows_its_partition_with_a_chartered_partner`. It is a race between threads, so the test would show its return only in some runs.

@@ -10,4 +10,4 @@
 
 **Cost.** None. A command that names the partner itself still needs the charter.
 
-**Test.** `an_answer_may_name_the_partition_of_a_partner_whose_charter_the_client_lacks` in `client/tests/client/tokens.rs` covers reads. Only the script `partners-commands-fail-after-joining` covers writes.
+**Test.** `an_answer_may_name_the_partition_of_a_partner_whose_charter_the_client_lacks` in `client/tests/client/tokens.rs` covers reads. `an_operator_closes_units_beside_a_partner_whose_charter_its_command_lacks` covers writes.

@@ -22,7 +22,7 @@ use crate::partition::Partition;
 use crate::peers::NewestSets;
 use crate::pool::Pools;
 use crate::relayer::Slot;
-use crate::shutdown::is_failed_io;
+use crate::shutdown::{is_failed_io, may_pass};
 use crate::worker::{self, Arrival, Porch};
 use crate::writes::Writes;
 use crate::{Config, Hook, Parcel, Replica, Role, journals};
@@ -222,8 +222,10 @@ impl<H: Hook> Launcher<H> {
             if shared.shutdown.has_ended() {
                 return Ok(());
             }
+            // An upgrade waits for every listed partition, and the others depend on a base chain.
+            let can_wait = endpoint.is_none() && lock(&launcher.upgrade).0.is_empty();
             let opened = match Partition::open(launcher.clone(), (partition, birth), mailbox) {
-                Err(cause) if partition.is_opened() && !is_failed_io(&cause) => {
+                Err(cause) if (partition.is_opened() || (can_wait && may_pass(&cause))) && !is_failed_io(&cause) => {
                     shared.setbacks.note((partition, birth), &cause, began.elapsed());
                     return Ok(());
                 }

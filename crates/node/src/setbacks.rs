@@ -1,7 +1,8 @@
 //! The partitions whose logs a process has failed to open, and tries again.
 //!
 //! Clients and partners decide which partitions open by themselves, and a base chain names those again at each start. So a
-//! failure there must not end the process. Until it passes, the process is as if down in that partition alone.
+//! failure there must not end the process, and nor does a refused read in any other shared partition.
+//! Until it passes, the process is as if down in that partition alone.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

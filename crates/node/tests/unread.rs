@@ -92,3 +92,19 @@ fn a_small_file_that_cannot_be_read_ends_the_start_and_is_not_replaced() {
         was_there.then(|| std::fs::rename(&kept, &path).unwrap());
     }
 }
+
+#[test]
+fn a_shared_partition_that_cannot_be_read_stops_no_other_and_is_tried_again() {
+    let mut cluster = stopped();
+    let (path, kept) = (cluster.config(0).data_dir.join("hotel+rail.handovers"), cluster.dir.path().join("kept"));
+    let was_there = std::fs::rename(&path, &kept).is_ok();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    cluster.start(0);
+    let node = cluster.nodes[&0].handle();
+    eventually("the setback", || node.has_ended() || node.setbacks().contains_key(&BOTH));
+    assert!(!node.has_ended());
+    cluster.wait_ready(0, HOTEL);
+    std::fs::remove_file(&path).unwrap();
+    was_there.then(|| std::fs::rename(&kept, &path).unwrap());
+    cluster.wait_booked(0, "a");
+}

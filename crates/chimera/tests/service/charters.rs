@@ -342,3 +342,47 @@ fn a_move_between_siblings_is_refused_unless_the_ledger_allows_the_destinations_
     move_rooms("late").fails_with("hotel doesn't allow ferry");
     move_rooms("early").ok();
 }
+
+#[test]
+fn an_operator_closes_units_beside_a_partner_whose_charter_its_command_lacks() {
+    let site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "cruise").ok();
+    site.await_log(GATEWAY, "the network has grown");
+    site.run("hotel", "close --ledger hotel home --units 50").ok();
+    site.run("hotel", "feed --ledger hotel").ok();
+}
+
+#[test]
+fn a_saved_history_verifies_an_opened_partitions_bookings_across_a_change_of_validators() {
+    let site = site_with_a_ferry();
+    allow_each_other(&site);
+    site.write("before.json", cruise(&site, "before").ok().out);
+    crate::handovers::reweigh(&site, 1);
+    site.write("after.json", cruise(&site, "after").ok().out);
+    let verifies = |file| site.local(&format!("verify {file}.json --genesis market/genesis.json --sets sets.json"));
+    eventually("a history with the change", || {
+        site.write("sets.json", site.run_as("market", "validators history").ok().out);
+        ["before", "after"].iter().all(|file| verifies(file).code == 0).then_some(())
+    });
+}
+
+#[test]
+fn an_operators_gateway_on_an_empty_disk_follows_its_partition_with_a_chartered_partner() {
+    let mut site = site_with_a_ferry();
+    allow_each_other(&site);
+    cruise(&site, "cruise").ok();
+    let body = json!({"op": "read_pool", "partition": "ferry+hotel", "ledger": "hotel", "pool": "home"}).to_string();
+    for _ in 0..3 {
+        site.kill(GATEWAY);
+        std::fs::remove_dir_all(site.path("data/gateway")).unwrap();
+        site.start(GATEWAY);
+        let read = || {
+            let (mut socket, token) = (site.connect(GATEWAY)?, site.read("../hotel.token"));
+            let head = format!("POST /v1/ops HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}", token.trim());
+            write!(socket, "{head}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
+            answer(socket).filter(|answer| answer.0 == 200)
+        };
+        eventually("the partner's partition", read);
+    }
+}
