@@ -8,6 +8,8 @@
 
 **Fix.** The gateway asks its copy of the base chain first. A refusal waits for a read barrier, and for the source to confirm that the key is unused, so a repeat still gets its outcome. Under rules 5 a base chain opens no side with a ledger that it has never allowed.
 
+My first version let a repeat pass unchecked while an earlier attempt was under way, since that may yet take effect. A tester sent both at once, and the repeat moved the units. Such a repeat is now checked too, and answered `pending` in place of the error.
+
 **Not mended.** A side that 0.4.0 opened in this way still needs the set of its opening. If that has retired, the combination stays barred. Giving the side the epoch of the later consent was considered and left: validators compare charters with undecided state and read openings from decided state, so some could begin the old opening and others the new.
 
 **Cost.** Each move between shared partitions visits the base chain's thread. A leaving at another gateway can overtake the check, and the units then go home as if the move had come first.

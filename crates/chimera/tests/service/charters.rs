@@ -74,6 +74,13 @@ fn allow_each_other(site: &Site) {
     site.run("hotel", "partners allow ferry.json --ledger hotel").ok();
 }
 
+fn post_as_hotel(site: &Site, path: &str, body: &str) -> Option<(u16, String)> {
+    let (mut socket, token) = (site.connect(GATEWAY)?, site.read("../hotel.token"));
+    let head = format!("POST {path} HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}", token.trim());
+    write!(socket, "{head}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
+    answer(socket)
+}
+
 fn cruise(site: &Site, key: &str) -> Ran {
     site.run_as("market", &format!("book --json --key {key} ferry:deck hotel:home"))
 }
@@ -267,6 +274,24 @@ fn a_marketplace_is_told_if_a_partner_has_allowed_another_charter_than_it_has() 
     site.run_as("market", "book hotel:home").ok();
 }
 
+/// A gateway waits for validators only for some seconds, so a stalled machine gets another try.
+#[test]
+fn a_marketplace_with_another_charter_than_a_partner_opens_no_side() {
+    let opens_nothing = |_| {
+        let site = site_with_a_ferry();
+        site.write_charter("ferry", "f", "--number 77 --min-margin 20", "twin").ok();
+        site.run_as("ferry", "partners allow hotel --ledger ferry").ok();
+        site.run("hotel", "partners allow twin.json --ledger hotel").ok();
+        let book_apart = || ["ferry:deck", "hotel:home"].map(|leg| site.run_as("market", &format!("book {leg}")).ok());
+        book_apart();
+        site.run_as("market", "book ferry:deck hotel:home").fails_with("hotel has another charter of ferry");
+        // A validator has started any side by the time that its base chain decides another block.
+        book_apart();
+        ["a", "f"].iter().all(|name| !site.path(&format!("data/{name}/ferry+hotel.store")).exists())
+    };
+    assert!((0..3).any(opens_nothing));
+}
+
 #[test]
 fn a_validator_stays_for_a_ledger_whose_charter_neither_the_command_nor_the_node_has() {
     let mut site = Site::generate_with(&[("a", 1, 1), ("b", 3, 3)]);
@@ -340,17 +365,22 @@ fn a_move_between_siblings_is_refused_unless_the_ledger_allows_the_destinations_
     move_rooms("early").ok();
     site.run("hotel", "partners leave ferry --ledger hotel").ok();
     move_rooms("late").fails_with("hotel doesn't allow ferry");
+    let twice = json!({"op": "move", "key": "twice", "ledger": "hotel", "pools": ["room"], "count": 2,
+        "from": "hotel+rail", "to": "ferry+hotel"});
+    let answers = post_as_hotel(&site, "/v1/stream", &format!("{twice}\n{twice}\n")).unwrap().1;
+    assert!(answers.contains("doesn't allow ferry") && !answers.contains("committed"), "{answers}");
     move_rooms("early").ok();
 }
 
 #[test]
 fn an_operator_closes_units_beside_a_partner_whose_charter_its_command_lacks() {
-    let site = site_with_a_ferry();
+    let mut site = site_with_a_ferry();
+    site.start("r");
     allow_each_other(&site);
     cruise(&site, "cruise").ok();
     site.await_log(GATEWAY, "the network has grown");
     site.run("hotel", "close --ledger hotel home --units 50").ok();
-    site.run("hotel", "feed --ledger hotel").ok();
+    site.await_command("feed --ledger hotel", 0, "cruise");
 }
 
 #[test]
@@ -377,12 +407,7 @@ fn an_operators_gateway_on_an_empty_disk_follows_its_partition_with_a_chartered_
         site.kill(GATEWAY);
         std::fs::remove_dir_all(site.path("data/gateway")).unwrap();
         site.start(GATEWAY);
-        let read = || {
-            let (mut socket, token) = (site.connect(GATEWAY)?, site.read("../hotel.token"));
-            let head = format!("POST /v1/ops HTTP/1.1\r\nhost: test\r\nauthorization: Bearer {}", token.trim());
-            write!(socket, "{head}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).ok()?;
-            answer(socket).filter(|answer| answer.0 == 200)
-        };
+        let read = || post_as_hotel(&site, "/v1/ops", &body).filter(|answer| answer.0 == 200);
         eventually("the partner's partition", read);
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::vetting::ask;
 use crate::batcher::Write;
-use crate::reply::Outbox;
+use crate::reply::{Answer, Outbox};
 use crate::router::{Job, Router};
 
 /// The destination of a write in `from`, if its units get there by way of the base chain.
@@ -21,13 +21,25 @@ pub fn sibling(network: &Network, ledger: LedgerId, from: PartitionId, body: &Bo
     Some(to).filter(|&to| to != from && ![from, to].contains(&network.base_chain(ledger)))
 }
 
-/// Hands the write to its source's service, or else answers it.
-pub async fn vet(router: Arc<Router>, ledger: LedgerId, (from, to): (PartitionId, PartitionId), mut write: Box<Write>) {
+/// Hands the write to its source's service, or else answers it. If another attempt `is_under_way`, that may yet take effect.
+pub async fn vet(
+    router: Arc<Router>,
+    ledger: LedgerId,
+    (from, to): (PartitionId, PartitionId),
+    mut write: Box<Write>,
+    is_under_way: bool,
+) {
     let (start, mut outbox) = (Instant::now(), Outbox::default());
     match check(&router, ledger, (from, to), &write).await {
         Ok(()) => {
             write.wait_ms = write.wait_ms.saturating_sub(start.elapsed().as_millis() as u64);
             router.send(from, &mut vec![Job::Write(write)], &mut outbox);
+        }
+        Err(_) if is_under_way => {
+            let pending = Answer::pending(&router.shared().network(), from, &write.command.key);
+            if let Some(reply) = write.reply {
+                outbox.post(reply, pending);
+            }
         }
         Err(error) => write.fail(error).into_iter().for_each(|(reply, answer)| outbox.post(reply, answer)),
     }

@@ -213,9 +213,9 @@ impl<'a> Intake<'a> {
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
         permit.seat = seat;
-        let is_under_way = || op.key().is_some_and(|key| self.api.pending_keys.contains(operator, key));
+        let is_under_way =
+            op.key().filter(|_| operator.is_some()).is_some_and(|key| self.api.pending_keys.contains(operator, key));
         let sibling = operator.and_then(|ledger| detour::sibling(network, ledger, partition, &command.body));
-        let sibling = sibling.filter(|_| !is_under_way());
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
         let (position, put_off, pulling, vetted) = Default::default();
@@ -250,7 +250,7 @@ impl<'a> Intake<'a> {
                 tokio::spawn(vet(self.router.clone(), ledger, checks, Box::new(write)));
             }
             (_, Some(ledger)) if let Some(to) = sibling => {
-                tokio::spawn(detour::vet(self.router.clone(), ledger, (partition, to), Box::new(write)));
+                tokio::spawn(detour::vet(self.router.clone(), ledger, (partition, to), Box::new(write), is_under_way));
             }
             _ => self.bucket(partition).jobs.push(Job::Write(Box::new(write))),
         }

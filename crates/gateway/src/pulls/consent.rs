@@ -28,6 +28,9 @@ impl PullTask {
         for &&(base, ledger) in unused.iter().filter(|(_, own)| shared.authority.signers.get(&Some(*own)).is_none()) {
             shared.own_ledgers.want_declared_at(ledger);
             self.round.consents.insert(ledger, shared.appeals.lodge(base, Claim::Consent(self.home)));
+            for &member in members.iter().filter(|&&member| context.network.charter_id(member).is_some()) {
+                self.round.charters.insert([ledger, member], shared.appeals.lodge(base, Claim::Charter(member)));
+            }
             self.steps.push((base, Step::AwaitConsent(ledger)));
         }
         if self.write.books() && !unused.is_empty() {
@@ -38,7 +41,11 @@ impl PullTask {
     }
 
     pub(super) fn awaits_ruling(&self, ledger: LedgerId, context: &Context) -> bool {
-        self.round.consents.get(&ledger).is_some_and(|ruling| ruling.get().is_none())
+        let lacks_charters = || self.round.charters.iter().any(|(pair, one)| pair[0] == ledger && one.get().is_none());
+        self.round
+            .consents
+            .get(&ledger)
+            .is_some_and(|ruling| ruling.get().is_none_or(|&allows| allows && lacks_charters()))
             && !self.is_introduced_by(ledger, context)
             && !context.view().refuses_account()
     }
@@ -65,6 +72,9 @@ impl PullTask {
             && self.is_up_to_date(ledger, context)
         {
             self.fail_to_open(ledger, reason, context);
+        } else if let Some((pair, _)) = self.round.charters.iter().find(|(_, ruling)| ruling.get() == Some(&false)) {
+            let names = pair.map(|ledger| &*context.network.ledger(ledger).name);
+            self.end = Some(Progress::Fail(errors::rival_charter(names)));
         } else if self.asks_beyond_limit(ledger, context) {
             self.ask_for_no_units(context);
         }

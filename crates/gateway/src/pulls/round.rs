@@ -61,6 +61,8 @@ pub(super) struct Round {
     pub needs_overlap: bool,
     /// Before a partition opens: whether each member allows the others, and its validators.
     pub consents: BTreeMap<LedgerId, Arc<Ruling>>,
+    /// Whether the first ledger has this gateway's charter of the second.
+    pub charters: BTreeMap<[LedgerId; 2], Arc<Ruling>>,
     pub sets: BTreeMap<LedgerId, Arc<ValidatorSet>>,
 }
 

@@ -59,12 +59,14 @@ fn testify(account: &str, key: Option<Identity>, context: &Context) -> Option<Ve
     Some(ledgers.map(Finding::LackedBy).chain(is_joint.then_some(Finding::LackedJointly)).collect())
 }
 
-/// Only an account that a base chain serves together with that ledger learns whether this is its charter.
+/// Only an account that a base chain serves together with that ledger, or that has declared this partner, learns whether this is its charter.
 fn compare_charter(caller: Identity, (member, id): (LedgerId, Hash), context: &Context) -> Option<Finding> {
     let (app, &[ledger]) = (context.replica.app(), &*context.ledgers()) else { return None };
     let account = context.replica.keys_of(&caller).iter().find_map(|key| app.account_of(key))?;
     let sides = app.known_in(&Author::Account(account.into()));
-    sides.iter().find(|side| side.members().is_some_and(|members| members.contains(&member)))?;
+    let is_served = sides.iter().any(|side| side.members().is_some_and(|members| members.contains(&member)));
+    (is_served || (app.has_declared(account, &[member]) && (member == ledger || app.deals_with(member))))
+        .then_some(())?;
     let allowed = app.charters().find(|charter| charter.number() == member).map(|charter| charter.id());
     let own = if member == ledger { context.network.charter_id(ledger) } else { allowed }?;
     Some(if own == id { Finding::Admitted } else { Finding::LackedBy(ledger) })
