@@ -201,8 +201,6 @@ impl Local<'_> {
             item => self.side.hold_back(to, &item).unwrap_or_else(|| self.side.send(to, &item)),
         };
         let sent = &mut report.business.sent;
-        // What is held back has an earlier count than what the same operation has sent.
-        let count = sent.iter().filter(|sent| sent.to == to).fold(count, |count, sent| count.max(sent.count));
         sent.retain(|sent| sent.to != to);
         sent.push(Sent { to, count });
     }

@@ -8,7 +8,7 @@ use crate::storage::Tree;
 /// Tells a side's requests for the missed news apart, so that the answer to an earlier one doesn't count.
 pub type Ticket = u64;
 
-/// How a side stands with the news of pools.
+/// How a side stands with the news of pools. Each end of the channel has its own view.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Hearing {
     #[default]
@@ -17,26 +17,18 @@ pub enum Hearing {
     CatchingUp(Ticket),
 }
 
-/// The base chain's view of that.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub enum Telling {
-    /// With the count of the transfer that has echoed the hush. Whoever sees that arrive knows that the side is stale.
-    Hushed(u64),
-    CatchingUp(Ticket),
-}
-
 /// Only a base chain has this.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct HeldBack {
     /// Those that aren't current.
-    pub sides: Tree<PartitionId, Telling>,
+    pub sides: Tree<PartitionId, Hearing>,
     /// By side and pool. However often a pool changes, it is here once.
     pub missed: Tree<(PartitionId, u32), ()>,
 }
 
 impl HeldBack {
     pub fn is_hushed(&self, side: PartitionId) -> bool {
-        matches!(self.sides.get(&side), Some(Telling::Hushed(_)))
+        self.sides.get(&side) == Some(&Hearing::Hushed)
     }
 
     pub fn pools_of(&self, side: PartitionId) -> impl Iterator<Item = u32> {

@@ -1,6 +1,6 @@
 //! Closures and changes of rules have no end, and solo blocks do. So in a long outage a side *hushes* its base chain.
 //!
-//! The base chain then only notes which pools have changed, and answers wait for no more than its echo of the hush. After the merge the side asks
+//! The base chain then only notes which pools have changed, and answers wait only for what it has sent before. After the merge the side asks
 //! for what it has missed, and is told the present state of each such pool, some in each block. From its hush to the end of
 //! that it is *stale*, its partition puts off whatever depends on a policy, and reads take the policies from the base chain.
 
@@ -9,7 +9,7 @@ use chimera_ops::wire::PoolDigest;
 use chimera_types::{Draft, PartitionId};
 
 use crate::channels::Item;
-use crate::policy::hush::{Hearing, Telling, Ticket};
+use crate::policy::hush::{Hearing, Ticket};
 use crate::state::side::{Side, SideSummary};
 
 /// One block tells of so many pools.
@@ -24,8 +24,8 @@ impl SideSummary {
 
     /// A side that catches up, and has acknowledged enough to be told more. After a recovery the base chain listens first.
     pub fn next_to_catch_up(&self) -> Option<(PartitionId, Ticket)> {
-        self.held_back.sides.iter().find_map(|(&side, telling)| match *telling {
-            Telling::CatchingUp(ticket) if self.serves_pulls_to(side) && !self.mending.awaits(side) => {
+        self.held_back.sides.iter().find_map(|(&side, hearing)| match *hearing {
+            Hearing::CatchingUp(ticket) if self.serves_pulls_to(side) && !self.mending.awaits(side) => {
                 Some((side, ticket))
             }
             _ => None,
@@ -68,21 +68,22 @@ impl Side {
             self.declare(Hearing::Hushed, &Item::Hush);
         }
         let sides = &mut self.summary.held_back.sides;
-        sides.clone().keys().for_each(|&side| sides.insert_mut(side, Telling::CatchingUp(UNASKED)));
+        sides.clone().keys().for_each(|&side| sides.insert_mut(side, Hearing::CatchingUp(UNASKED)));
     }
 }
 
 /// On the base chain.
 impl Side {
     pub fn on_hush(&mut self, side: PartitionId) {
-        let echo = self.send(side, &Item::Hush);
+        // So whoever sees the arrival of what is held back also sees that the side is stale.
+        self.send(side, &Item::Hush);
         self.summary.v2.pulls.urgent_sends += 1;
-        self.summary.held_back.sides.insert_mut(side, Telling::Hushed(echo));
+        self.summary.held_back.sides.insert_mut(side, Hearing::Hushed);
         self.heed_wish_for_no_pulls(side);
     }
 
     pub fn on_catch_up(&mut self, side: PartitionId, ticket: Ticket) {
-        self.summary.held_back.sides.insert_mut(side, Telling::CatchingUp(ticket));
+        self.summary.held_back.sides.insert_mut(side, Hearing::CatchingUp(ticket));
         self.forget_wishes_of(side);
         self.go_on_catching_up();
     }
@@ -100,13 +101,13 @@ impl Side {
         self.summary.v2.pulls.urgent_sends += 1;
     }
 
-    /// Keeps an operator's item, which the base chain has yet to apply, from a hushed side, and returns the count that stands
-    /// in for its arrival.
+    /// Keeps an operator's item, which the base chain has yet to apply, from a hushed side, and returns the count of transfers
+    /// so far. It counts as having arrived with those, so changes still come into force in their order.
     ///
     /// A solo side still sends units home and answers the rounds of caps. What bears on those goes there, behind all that
     /// it has missed of the pool.
     pub fn hold_back(&mut self, side: PartitionId, item: &Item) -> Option<u64> {
-        let telling = *self.summary.held_back.sides.get(&side)?;
+        let hearing = *self.summary.held_back.sides.get(&side)?;
         let pool = self.pools.find(&match item {
             Item::Close(Lot { pool: name, .. }, _) | Item::PoolRules(name, _) | Item::Retire(name) => {
                 PoolDigest::of(name)
@@ -119,9 +120,9 @@ impl Side {
             Item::PoolRules(_, rules) => rules.shared == self.is_shared(pool),
             _ => false,
         };
-        if let (Telling::Hushed(echo), true) = (telling, only_bears_on_sales) {
+        if hearing == Hearing::Hushed && only_bears_on_sales {
             self.summary.held_back.missed.insert_mut((side, pool), ());
-            return Some(echo);
+            return Some(self.summary.channels.get(&side)?.head.sent + u64::from(self.sending.contains_key(&side)));
         }
         self.tell_missed(side, pool);
         None

@@ -155,3 +155,17 @@ fn a_stale_side_says_so_and_puts_off_no_cancel() {
     world.carry();
     assert!(!is_stale(&mut world));
 }
+
+#[test]
+fn a_change_that_is_held_back_does_not_overtake_one_that_is_on_its_way() {
+    let mut world = ten_rooms();
+    stay_solo_for_long(&mut world);
+    let limit = json!({"op": "limit_account", "key": "l", "ledger": "hotel", "account": ACCOUNT, "max_units": 9});
+    let base = world.chain("hotel");
+    let [earlier, later] = [limit, closure("close", 0)].map(|op| {
+        let block = base.commit(vec![base.batch(&[op])]);
+        let leaf = base.app.receipts(&block).unwrap().receipt(0, 0).unwrap().leaf;
+        leaf.verdict.sent().to_vec()
+    });
+    assert!(matches!(&later[..], [sent] if earlier.contains(sent)), "{earlier:?}, then {later:?}");
+}
