@@ -76,6 +76,10 @@ export type AmendLeg =
        * The booking's key.
        */
       booking: string;
+      /**
+       * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
+       */
+      from?: LegUnits[];
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -103,6 +107,10 @@ export type AmendLeg =
        * The booking's key.
        */
       booking: string;
+      /**
+       * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
+       */
+      from?: LegUnits[];
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -127,6 +135,10 @@ export type AmendLeg =
        * The booking's key.
        */
       booking: string;
+      /**
+       * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
+       */
+      from?: LegUnits[];
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -427,6 +439,10 @@ export type Listed = Booking & {
   account: string;
   booking: string;
   partition: string;
+  /**
+   * In an operator's list, when it last got any of the units that were asked for.
+   */
+  since_ms?: number;
   /**
    * In an operator's list, those of its own legs for which it has sent an `amend` with `waive`.
    */
@@ -980,6 +996,16 @@ export interface AllowPartners {
    * Ledgers' names. Each of them must allow this ledger too.
    */
   partners?: string[];
+}
+/**
+ * What a leg has in one pool.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "LegUnits".
+ */
+export interface LegUnits {
+  pool: string;
+  units: number[];
 }
 /**
  * A supplier's signed consent to one option of one booking.

@@ -200,6 +200,15 @@ class LegNote(TypedDict):
     """Those of the offer that it was sold on."""
 
 
+class LegUnits(TypedDict):
+    """
+    What a leg has in one pool.
+    """
+
+    pool: str
+    units: list[int]
+
+
 class LimitAccount(TypedDict):
     """
     Caps the units of this ledger that an account holds in each partition.
@@ -772,6 +781,9 @@ class Listed(Booking):
     account: str
     booking: str
     partition: str
+    since_ms: NotRequired[int]
+    """In an operator's list, when it last got any of the units that were asked for."""
+
     waived_legs: NotRequired[list[int]]
     """In an operator's list, those of its own legs for which it has sent an `amend` with `waive`."""
 
@@ -1143,35 +1155,25 @@ class Search(TypedDict):
     """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
-class AmendLeg(TypedDict):
-    """
-    Changes one of this ledger's legs of a permanent booking. The other legs stand, and any held replacement ends.
-    """
-
-    account: str
-    assurance: NotRequired[Assurance]
-    booking: str
-    """The booking's key."""
-
-    key: str
-    ledger: str
-    leg: int
-    """Counts from 0, over all of the booking's legs."""
-
-    mark: NotRequired[str]
-    """A word such as `used`, which bars cancelling or replacing the leg. An empty one lifts that."""
-
-    op: Literal["amend"]
-    partition: str
-    reason: str
-    """Shown in the feeds."""
-
-    to: NotRequired[Destination]
-    wait_ms: NotRequired[int]
-    """How long to wait for the answer, before it is `pending` or `behind`."""
-
-    waive: NotRequired[bool]
-    """Lifts the leg's deadline for cancelling."""
+AmendLeg = TypedDict(
+    "AmendLeg",
+    {
+        "account": str,
+        "assurance": NotRequired[Assurance],
+        "booking": str,
+        "from": NotRequired[list[LegUnits]],
+        "key": str,
+        "ledger": str,
+        "leg": int,
+        "mark": NotRequired[str],
+        "op": Literal["amend"],
+        "partition": str,
+        "reason": str,
+        "to": NotRequired[Destination],
+        "wait_ms": NotRequired[int],
+        "waive": NotRequired[bool],
+    },
+)
 
 
 class Book(TypedDict):
