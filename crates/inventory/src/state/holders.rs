@@ -45,9 +45,13 @@ impl Side {
 
     /// Whether an operator's operation may send that partition anything.
     pub fn may_concern(&self, body: &Body, peer: PartitionId) -> bool {
-        // A revocation of a pruned pool goes everywhere.
-        let if_absent = body.kind() == OpKind::Revoke && self.summary.rules.revokes_pruned_pools();
-        let holds = |digest: &PoolDigest| self.pools.find(digest).map_or(if_absent, |pool| self.is_holder(peer, pool));
+        let holds = |digest: &PoolDigest| match self.pools.find(digest) {
+            Some(pool) => self.is_holder(peer, pool),
+            // A revocation of a pruned pool goes everywhere.
+            None => {
+                body.kind() == OpKind::Revoke && self.summary.rules.revokes_pruned_pools() && self.has_tombstone(digest)
+            }
+        };
         match (body.reach(), body.pools()) {
             (Reach::Pools, Pools::Digests(digests)) => digests.iter().any(holds),
             (Reach::Pools, Pools::Names(names)) => names.iter().any(|name| holds(&PoolDigest::of(name))),

@@ -41,6 +41,8 @@ fn an_operator_keeps_its_base_chain_while_a_channel_is_congested() {
     ] {
         assert_eq!(world.order(op.clone()).status, Status::Committed, "{op}");
     }
+    let unknown = json!({"op": "revoke", "key": "y", "ledger": "hotel", "pools": ["none"], "reason": "flood"});
+    assert!(!waits(world.chain("hotel"), &unknown));
     assert!(waits(world.chain("hotel"), &stock("more", "hotel+rail")));
     assert!(waits(world.chain("hotel"), &json!({"op": "close", "key": "d", "ledger": "hotel", "pools": ["room"]})));
     world.carry();

@@ -302,3 +302,19 @@ impl std::fmt::Display for Report {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_legs_final_error_is_a_failure_and_one_that_may_pass_is_pending() {
+        let code = |error: anyhow::Error| {
+            let mut report = Report::default();
+            report.add(&AmendLeg::default(), Err(error)).unwrap();
+            report.exit_code()
+        };
+        assert_eq!(code(anyhow::anyhow!("unauthorized")), ExitCode::FAILURE);
+        assert_eq!(code(anyhow::anyhow!("busy").context(TurnedAway("overloaded".into()))), EXIT_PENDING.into());
+    }
+}
