@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_gateway::ValidatorConfig;
+use chimera_inventory::Approved;
 use chimera_node::{Existing, Replica, read_key, read_network_of};
 use chimera_types::{Hash, Header, Identity, PartitionId, Vote};
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,25 @@ fn halt_moving_chains(runner: &Runner, plan: &Plan) -> Result<bool> {
     Ok(has_halted)
 }
 
+/// A plan for late evidence finds every chain running. Each signer that stops would make the others add a block, so its
+/// approval only brings them to rest.
+fn halt_for_late_evidence(runner: &Runner, file: &PlanFile, operators: &[Identity]) -> Result<()> {
+    let (network, plan) = (&runner.network, &file.plan);
+    let Approved { recovery, operator, signature } = file.approved(network, network.base_chain(plan.ledger))?;
+    ensure!(
+        operators.contains(&operator) && network.scheme().signed(&operator, &recovery.digest(network), &signature),
+        "the ledger's operator has not signed this plan"
+    );
+    for (&partition, part) in plan.parts.iter().filter(|(_, part)| part.set.weight_of(&runner.identity) > 0) {
+        let set = part.set.id;
+        let has_halted = runner.on(partition, move |replica, _| {
+            (replica.sets().latest(set.ledger).id == set).then(|| replica.halt(set.ledger))
+        })?;
+        has_halted.context("the plan's validator set is not the present one")?;
+    }
+    Ok(())
+}
+
 /// Waits until the base chain has the plan's anchor, so that its sides run as they stand, and checks the operator's
 /// signature there, before any other side leaves a trace on this disk.
 fn await_base_chain(runner: &Runner, file: &PlanFile) -> Result<()> {
@@ -103,6 +123,15 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
         runner.canvass(&opened)?;
     }
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
+    if plan.parts.values().all(|part| !part.is_stuck()) {
+        halt_for_late_evidence(&runner, &file, &base_operators)?;
+        runner.stop()?;
+        bail!(
+            "the ledger still has a quorum, and must first come to rest. This validator votes no more until the recovery. \
+             Start it again, and run this command on others until they have over a third of the weight. Then make a new \
+             plan with the same evidence"
+        );
+    }
     for ((&&partition, &part), approved) in own.iter().zip(approvals) {
         if part.anchor.next_set.is_none() {
             ensure_next_set_is_due(&runner, plan, part)?;
@@ -125,8 +154,6 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
     }
     // The recovery is still needed if a chain that had stopped is where the approved plan saw it.
     let is_needed = own.values().zip(&headers).any(|(part, header)| part.is_stuck() && header.is_ok());
-    // One for late evidence needs no chain to have stopped.
-    let is_needed = is_needed || (!plan.restored.is_empty() && plan.parts.values().all(|part| !part.is_stuck()));
     if is_needed && !plan.is_preliminary && headers.iter().any(Result::is_err) && halt_moving_chains(&runner, plan)? {
         runner.stop()?;
         bail!(

@@ -410,7 +410,11 @@ pub fn plan(
     };
     plan.write_lists(out)?;
     plan.print(&network);
-    if plan.parts.values().any(|part| !part.is_stuck()) {
+    if plan.parts.values().all(|part| !part.is_stuck()) {
+        println!(
+            "\nThe ledger still has a quorum. Signing this plan only brings it to rest, and a second one recovers it."
+        );
+    } else if plan.parts.values().any(|part| !part.is_stuck()) {
         println!(
             "\nA partition still has a quorum, and must add no block. Keep this validator stopped until it has signed."
         );

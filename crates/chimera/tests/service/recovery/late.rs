@@ -39,15 +39,17 @@ fn a_bundle_that_only_one_plan_had_proven_comes_back_by_two_more() {
     let newer = site.book("newer");
 
     site.stop(GATEWAY);
-    for (ledger, name) in LEDGERS {
-        site.stop(name);
-        site.local(&plan(ledger, name, "--out idle.plan")).fails_with("needs no recovery");
-        site.local(&plan(ledger, name, &format!("--out {ledger}.late --evidence hotel.plan"))).ok();
-        site.approve(&format!("{ledger}.late"), ledger).ok();
-        site.local(&format!("recover sign {ledger}.late --config {name}.validator.toml --out {ledger}.late.{name}"))
-            .ok();
-        site.start(name);
-        eventually("its API", || site.get(name, "/healthz"));
+    site.without("a", &plan("hotel", "a", "--out idle.plan")).fails_with("needs no recovery");
+    for step in ["halt", "late"] {
+        for (ledger, name) in LEDGERS {
+            let file = format!("{ledger}.{step}");
+            site.without(name, &plan(ledger, name, &format!("--out {file} --evidence hotel.plan"))).ok();
+            site.approve(&file, ledger).ok();
+            match (site.sign(name, &file), step) {
+                (signed, "halt") => signed.fails_with("must first come to rest"),
+                (signed, _) => drop(signed.ok()),
+            }
+        }
     }
     LEDGERS.iter().for_each(|(ledger, name)| drop(site.finish(&format!("{ledger}.late"), &[name]).ok()));
     site.start(GATEWAY);
