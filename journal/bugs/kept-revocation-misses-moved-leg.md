@@ -1,17 +1,13 @@
-# A revocation that only the base chain had kept missed moved and restored legs
+# A revocation that only the base chain has kept misses a moved leg
 
 **Found by** a tester (a model), after [another fix](recovery-loses-acknowledged-revocation.md).
 
-**How it showed.** Lost blocks moved a leg within its pool, and the pool was then revoked. The base chain had kept the order, and the recovery delivered it again. The booking stood.
+**How it shows.** Lost blocks moved a leg within a pool or into it, and the pool was then revoked. The base chain has kept the order, and the recovery delivers it again. The booking stands.
 
-**Cause.** A redelivered order has no time. It runs while moved legs wait and before lost bookings return, since those may be later than it. So it also missed every lost booking that was earlier.
+**Cause.** A redelivered order runs while moved legs wait and before lost bookings return, since those may be later than it.
 
-**Fix.** The plan dates each such order by the base chain's record of the `revoke`. It ends the legs that had got covered units by then and never gave them up. Execution is unchanged.
+**An attempt that was undone.** The plan dated each such order by the base chain's record of the `revoke`, and ended the legs that had got covered units by then. That compares two chains' clocks. With the base chain's leader 3 s ahead, a tester lost a certified booking that was made after the revocation (`recovery-revokes-booking-made-after-revocation`). A margin would only move the limit, and no booking may depend on clocks. A missed revocation can be repeated, and a false one can't be taken back.
 
-**Not chosen.** Letting a leg keep its place whenever the order covers both its old and its new units would revoke one that left the pool and came back later.
+**Why no plan can tell.** No certificate shows how many transfers its partition had received, so nothing but time orders it against the order. Revoking every leg that was covered both before and after would end one that left the pool unseen and came back later. A gateway's disk shows the revocation itself.
 
-**What stays.** A leg that got its units while the order was on its way, usually for milliseconds, comes back standing unless a gateway's disk shows its end. The two times come from two chains' clocks.
-
-**Cost.** A plan reads the operator's records on the base chain.
-
-**Test.** `such_a_revocation_ends_what_lost_blocks_had_booked_or_moved_in_its_pool_before_it` in `inventory/tests/inventory/lost_changes.rs`.
+**Tests.** In `inventory/tests/inventory/lost_changes.rs`, `such_a_revocation_ends_what_lost_blocks_had_booked_or_moved_in_its_pool_before_it` is expected to fail, and `such_a_revocation_ends_no_later_booking_whatever_the_base_chains_clock_says` guards against the attempt.

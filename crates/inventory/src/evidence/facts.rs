@@ -10,7 +10,6 @@ use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
 use crate::evidence::attested::{Attested, Moment, UNSEEN_AMENDMENT, Unassigned};
-use crate::evidence::orders::DatedOrder;
 use crate::evidence::refuting::Refutation;
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::extracts::legs;
@@ -281,9 +280,6 @@ pub struct Facts {
     pub(super) follows_cut: bool,
     /// Whether what is being read follows the last decided block.
     pub(super) reads_sequel: bool,
-    /// A base chain has the orders that it has sent, and any other partition the count of its transfers that have arrived.
-    pub(super) orders: Vec<DatedOrder>,
-    pub(super) received: u64,
     pub refutation: Refutation,
 }
 

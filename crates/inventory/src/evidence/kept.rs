@@ -11,7 +11,6 @@ use chimera_types::Height;
 use crate::evidence::attested::Moment;
 use crate::evidence::examining::Edge;
 use crate::evidence::facts::{AtTip, Change, Facts, History, Kept, Move, Named};
-use crate::evidence::orders::DatedOrder;
 use crate::evidence::terms::Terms;
 use crate::inventory::Inventory;
 use crate::policy::restoring::Kind;
@@ -112,10 +111,6 @@ impl Inventory {
         let side = &mut self.sides[slot];
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
         if is_there {
-            match side.state.summary.channels.get(&side.state.base) {
-                _ if side.state.partition == side.state.base => facts.orders = DatedOrder::all_of(&side.state),
-                channel => facts.received = channel.map_or(0, |channel| channel.head.received),
-            }
             let touched = facts.search(&side.state, &self.book.state, contested);
             facts.compare((&side.state, &self.book.state), touched, contested, (edge.decided, sure_up_to));
         }

@@ -17,7 +17,6 @@ pub mod facts;
 pub mod gateway;
 pub mod kept;
 pub mod moves;
-pub mod orders;
 pub mod pages;
 pub mod refuting;
 pub mod terms;

@@ -8,13 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{BookingState, Held, Sent, Units};
+use chimera_ops::{BookingState, Held, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use crate::evidence::attested::Moment;
 use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Named};
 use crate::evidence::moves::{Moves, Taking};
-use crate::evidence::orders::DatedOrder;
 use crate::evidence::pages::{Claims, Doubtful, Lists};
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
@@ -132,21 +131,6 @@ impl Booking {
             self.fate.release(legs, End::unseen(ledger).revocation.as_ref());
         } else if legs != 0 {
             self.overtake(ledger, time_ms);
-        }
-    }
-
-    /// Ends the legs that had got covered units in lost blocks by the time of the order, and never gave them up.
-    fn heed(&mut self, order: &DatedOrder, ledger: LedgerId) {
-        let was_there = |held: &&Held<PoolDigest>| {
-            let ((since_ms, ..), was_lost) = self.origin(1 << held.leg);
-            was_lost && since_ms <= order.time_ms && order.covers(held)
-        };
-        let (legs, why) =
-            (legs_of(self.standing().filter(was_there)), || Revocation { ledger, reason: order.reason.clone() });
-        if legs != 0 && self.is_revoked_by_leg {
-            self.fate.release(legs, Some(&why()));
-        } else if legs != 0 {
-            self.fate.end = Some(End { state: BookingState::Revoked, revocation: Some(why()), replaced_by: None });
         }
     }
 
@@ -373,14 +357,11 @@ impl Made<PoolDigest> {
 
 /// Works out what each side restores. The audit's repairs get the lists' first pages, and its lists of units lose those
 /// that must not go back on sale.
-pub fn weigh(mut all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut Audit) -> Restoration {
+pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut Audit) -> Restoration {
     let Some(ledger) = all.values().next().map(|facts| facts.ledger) else { return Restoration::default() };
     let (mut bookings, mut lists, mut claims) = (Vec::new(), Lists::default(), Claims::default());
     let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
-    let orders = all.get_mut(&base).map(|facts| std::mem::take(&mut facts.orders)).unwrap_or_default();
     for (partition, mut facts) in all {
-        let is_lost = |sent: &Sent| sent.to == partition && sent.count > facts.received;
-        let orders = Vec::from_iter(orders.iter().filter(|order| order.transfers.iter().any(is_lost)));
         facts.give_up_unplaced();
         let accounts =
             BTreeSet::from_iter(facts.keys.keys().map(|(account, _)| account).filter(|_| partition.is_opened()));
@@ -389,10 +370,7 @@ pub fn weigh(mut all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &m
         for (named, history) in std::mem::take(&mut facts.keys) {
             let count = u64::from(!history.may_be_kept);
             match sort_out(partition, named, history) {
-                Ok(mut booking) => {
-                    orders.iter().for_each(|order| booking.heed(order, ledger));
-                    bookings.push(booking)
-                }
+                Ok(booking) => bookings.push(booking),
                 Err(Some(story)) => {
                     restored.entry(partition).or_default().other_keys += count;
                     lists.add(partition, *story);

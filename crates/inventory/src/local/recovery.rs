@@ -167,8 +167,6 @@ impl Side {
             self.record_withdrawals(draft.height, recovery.parent, withdrawn);
         }
         if draft.partition == base {
-            // The new lists know of those closures.
-            self.summary.later_closures.repeated = Default::default();
             // The transfers that told the other partitions may have been dropped, and so may those in which a pool first left.
             self.summary.v2.private_pools = Default::default();
             self.restart_caps();

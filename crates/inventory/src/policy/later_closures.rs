@@ -9,7 +9,7 @@ use crate::storage::Tree;
 /// Both are by pool.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct LaterClosures {
-    /// Units that the last recovery had closed, and that the operator has closed too since.
+    /// Units that a recovery had closed, and that the operator has closed too since.
     pub repeated: Tree<u32, Units>,
     /// Those of bookings that only another ledger has ended or left out. They may well be sold.
     pub overruled: Tree<u32, Units>,

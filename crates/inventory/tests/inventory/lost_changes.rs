@@ -51,6 +51,7 @@ fn a_revocation_that_only_the_base_chain_has_kept_ends_just_the_bookings_that_we
 }
 
 #[test]
+#[should_panic(expected = "the order has missed one")]
 fn such_a_revocation_ends_what_lost_blocks_had_booked_or_moved_in_its_pool_before_it() {
     let mut disaster = Disaster::after(|world| {
         world.stock("hotel", "suite", "0-3", "hotel+rail");
@@ -64,9 +65,26 @@ fn such_a_revocation_ends_what_lost_blocks_had_booked_or_moved_in_its_pool_befor
     std::mem::swap(disaster.kept.chain("hotel"), disaster.lost.chain("hotel"));
     disaster.recover(&certificates_with_operations(&history));
     let keys = ["moved", "split", "entered", "new", "later"];
-    assert_eq!(keys.map(|key| disaster.kept.main().state(key)), [Revoked, Booked, Revoked, Revoked, Booked]);
+    assert_eq!(
+        keys.map(|key| disaster.kept.main().state(key)),
+        [Revoked, Booked, Revoked, Revoked, Booked],
+        "the order has missed one"
+    );
     assert_eq!(disaster.kept.main().pool(HOTEL, "room")[1], disaster.lost.main().pool(HOTEL, "room")[1]);
     assert_as_before(&mut disaster, &["split", "later"]);
+}
+
+#[test]
+fn such_a_revocation_ends_no_later_booking_whatever_the_base_chains_clock_says() {
+    let mut disaster = Disaster::after(|_| ());
+    disaster.lost.chain("hotel").time_ms += 3_600_000;
+    disaster
+        .lost
+        .send(json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"}));
+    let later = disaster.lost.send(trip("later", 1));
+    std::mem::swap(disaster.kept.chain("hotel"), disaster.lost.chain("hotel"));
+    disaster.recover(&certificates([&later]));
+    assert_eq!(disaster.kept.main().state("later"), Booked);
 }
 
 #[test]

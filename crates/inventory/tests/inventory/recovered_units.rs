@@ -80,6 +80,17 @@ fn the_lists_lift_no_closure_that_was_repeated_before_them() {
 }
 
 #[test]
+fn nor_do_those_of_the_next_recovery() {
+    let mut disaster = Disaster::after(|world| _ = world.send(held(home("open", &[1]))));
+    disaster.recover(&Vec::new());
+    disaster.kept.send(on_units("close", "home", "1-1"));
+    disaster.recover(&Vec::new());
+    disaster.kept.send(at_home("cancel", "undo", "open"));
+    disaster.kept.send(with(on_units("reopen", "home", "1-1"), "spare_later", true));
+    assert_eq!(on_sale(&mut disaster.kept, "hotel", "home"), "");
+}
+
+#[test]
 fn a_side_is_told_the_rules_of_a_pool_that_only_an_ended_booking_has_brought_back() {
     let mut disaster = Disaster::after(|_| ());
     disaster.lost.stock("hotel", "suite", "0-3", "hotel+rail");
