@@ -24,4 +24,4 @@ for half a second, so an outage's first refusal takes that much longer. An inqui
 **What is left.** A survey says only whether a pool has any free unit. So a booking of two rooms, or of a certain room, also waits if the free ones there couldn't serve it. Telling which units are free would disclose a partner's sales to an account that it keeps out.
 
 **Tests.** `a_pool_with_no_units_in_a_closed_partition_is_sold_out_while_the_partner_is_dark` and the next in `crates/gateway/tests/api/admissions.rs`, where the one after those is expected to fail.
-`a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_have_units_there` is in `crates/chimera/tests/service/joining.rs`. Those in `crates/gateway/src/shared/surveys.rs` guard against false refusals.
+`a_partition_that_the_partner_has_yet_to_join_holds_up_no_booking_of_shared_pools` is in `crates/chimera/tests/service/joining.rs`. Those in `crates/gateway/src/shared/surveys.rs` guard against false refusals.

@@ -157,7 +157,17 @@ impl World {
         let expired = bookings.clone().filter(runs_out).map(|leaf| leaf.key.to_string());
         let swept = unsettled.iter().flat_map(|known| known.revoked());
         let merged = unsettled.iter().flat_map(|known| self.revoked_through_merge(&known.block.header.draft, ledger));
-        let dropped = unsettled.iter().flat_map(|known| &known.cancelled_before).map(|(key, _)| key.clone());
+        let confirms = |known: &Known, hold: &String| {
+            let mut confirmed = known.leaves.iter().filter(|leaf| leaf.verdict.effect == Some(Effect::Confirmed));
+            confirmed
+                .any(|leaf| matches!(operation(leaf), Some(Operation::Confirm(confirm)) if confirm.booking == *hold))
+        };
+        let dropped = unsettled.iter().flat_map(|known| {
+            let pairs = known.cancelled_before.iter();
+            pairs
+                .filter(|(key, hold)| original_of(key).as_ref() == Some(hold) && confirms(known, hold))
+                .map(|(key, _)| key.clone())
+        });
         let ended = done.clone().filter(is_recent).filter_map(ends).chain(expired).chain(swept).chain(dropped);
         let ended: BTreeSet<_> = ended.chain(merged).collect();
         // A held replacement ends with its original.

@@ -37,6 +37,8 @@ pub struct Known {
     pub revoked_singly: BTreeSet<(String, LedgerId)>,
     /// The bookings that its feeds show as cancelled, each with the one that they show as booked next.
     pub cancelled_before: BTreeSet<(String, String)>,
+    /// The first deadline for cancelling of those that it has booked or confirmed, as a read then shows it.
+    pub deadlines_ms: BTreeMap<String, u64>,
     /// The ledgers whose revocations of pools may have left it no room for another order.
     pub sweeping: BTreeSet<LedgerId>,
 }
@@ -194,7 +196,7 @@ impl World {
                 kept_home.extend(lot.units.iter().map(|unit| (ledger, pool_named(&lot.pool), unit)));
             }
         }
-        let (deciders, swept, revoked_singly, cancelled_before, sweeping) = Default::default();
+        let (deciders, swept, revoked_singly, cancelled_before, deadlines_ms, sweeping) = Default::default();
         self.chains.blocks.insert(
             hash,
             Known {
@@ -208,6 +210,7 @@ impl World {
                 swept,
                 revoked_singly,
                 cancelled_before,
+                deadlines_ms,
                 sweeping,
             },
         );

@@ -110,6 +110,9 @@ impl World {
                 let page = app.feed_in(View::Assured(hash), audience, cursor, usize::MAX);
                 for change in page.changes.into_iter().filter(|change| change.height == height) {
                     let booked = (change.state == BookingState::Booked).then(|| change.booking.clone());
+                    let read =
+                        |key: &String| app.read_booking_at(&change.account, key, View::Assured(hash)).cancel_until_ms;
+                    known.deadlines_ms.extend(booked.clone().zip(booked.as_ref().and_then(read)));
                     known.cancelled_before.extend(cancelled.zip(booked));
                     cancelled = (change.state == BookingState::Cancelled).then(|| change.booking.clone());
                     let Some(by) = change.revoked_by.and_then(|name| self.network.ledger_named(&name)) else {
@@ -126,18 +129,25 @@ impl World {
         }
     }
 
-    /// Confirming a hold cancels its open replacement, but only if that gives up a leg which can have a deadline.
+    /// Confirming a hold cancels its open replacement, if and only if that would outlast the deadline of a leg that it gives up.
     pub fn enter_late_replacement(&mut self, hash: Hash, leaf: &Leaf) -> Verdict {
         let Some(Operation::Confirm(confirm)) = self.clients.operation(&leaf.key.to_string()) else { return Ok(()) };
         let (hold, bookings) = (&confirm.booking, &self.books.bookings);
         let open = bookings.iter().find(|(_, open)| open.original.as_ref() == Some(hold));
         let Some((key, open)) = open.filter(|_| leaf.verdict.effect == Some(Effect::Confirmed)) else { return Ok(()) };
-        if self.chains.blocks[&hash].cancelled_before.contains(&(key.clone(), hold.clone())) {
-            let is_given_up = |unit: &Unit| bookings[hold].binds(unit) && !open.kept.contains(unit);
+        let (known, confirmed) = (&self.chains.blocks[&hash], &bookings[hold]);
+        let bound = confirmed.units.iter().filter(|unit| confirmed.binds(unit));
+        let (kept, given_up): (Vec<&Unit>, Vec<_>) = bound.partition(|unit| open.kept.contains(unit));
+        // The read lacks it if the same block has waived it, and doesn't say which leg has it.
+        let is_late = known.deadlines_ms.get(hold).map(|&until_ms| Some(until_ms) < open.expires_ms);
+        if !known.cancelled_before.contains(&(key.clone(), hold.clone())) {
             ensure!(
-                bookings[hold].units.iter().any(is_given_up),
-                "confirming {hold} has cancelled {key} for no deadline"
+                is_late != Some(true) || !kept.is_empty(),
+                "{key} outlasts the deadline of {hold}, which is confirmed"
             );
+        } else {
+            let is_fair = !given_up.is_empty() && is_late != Some(false);
+            ensure!(is_fair, "confirming {hold} has cancelled {key} for no deadline");
             self.books.bookings.remove(&key.clone());
         }
         Ok(())

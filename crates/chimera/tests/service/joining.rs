@@ -322,7 +322,7 @@ fn a_cancel_allows_for_a_ledger_that_may_have_joined_unknown_to_the_gateway() {
 }
 
 #[test]
-fn a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_have_units_there() {
+fn a_partition_that_the_partner_has_yet_to_join_holds_up_no_booking_of_shared_pools() {
     let mut site = site_with_ferry();
     site.propose("ferry", "partition add ferry+hotel").ok();
     approve_by_all(&site, "ferry+hotel.proposal.json", &["ferry", "hotel", "rail"], "");
@@ -338,7 +338,7 @@ fn a_partition_that_the_partner_has_yet_to_join_holds_up_only_the_pools_that_hav
     let book = |words: &str| site.run_at(site.api("agency"), "account", &format!("book --json hotel:{words}"));
     book("suite").ok();
     assert_eq!(book("suite").exits(3).json()["reason"], "sold_out");
-    book("cabin --timeout 2").exits(4);
+    assert_eq!(book("cabin").ok().json()["partition"], "hotel");
 }
 
 #[test]

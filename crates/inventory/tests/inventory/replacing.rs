@@ -171,12 +171,20 @@ fn confirmed_beside(rules: Rules, deadline_in_ms: u64, b: Value) -> (World, u64)
     (world, deadline)
 }
 
+fn assert_a_is_bound(world: &mut World) {
+    for late in [amend("cancel", "n", "a"), with(stay("c", &[2]), "replaces", "a")] {
+        assert_eq!(world.send(late).reason, Some(Reason::CancelUntilMs));
+    }
+}
+
 #[test]
 fn confirming_a_hold_cancels_a_replacement_that_would_outlast_its_deadline() {
     for deadline_in_ms in [0, 100] {
-        let (mut world, _) = confirmed_beside(Rules::LATEST, deadline_in_ms, change("b", &[1], "a", 500));
+        let (mut world, deadline) = confirmed_beside(Rules::LATEST, deadline_in_ms, change("b", &[1], "a", 500));
         assert_eq!(states(&mut world), [BookingState::Booked, BookingState::Cancelled]);
         assert_eq!(world.send(amend("confirm", "y", "b")).reason, Some(Reason::Cancelled));
+        world.main().time_ms = world.main().time_ms.max(deadline);
+        assert_a_is_bound(&mut world);
         assert_eq!(booked(&mut world), ["0", "0"]);
     }
 }
@@ -205,6 +213,7 @@ fn a_replacement_that_rules_4_left_beside_a_confirmed_hold_is_bound_by_its_deadl
         world.set_rules(rules);
         assert_eq!(deadlines_of_b(&mut world) == [Some(deadline); 3], rules == Rules::V5);
         world.main().time_ms = deadline;
+        assert_a_is_bound(&mut world);
         assert_eq!(world.send(amend("confirm", "y", "b")).reason, reason);
     }
 }
