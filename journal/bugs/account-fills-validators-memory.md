@@ -6,6 +6,10 @@
 
 **Fix.** Those two caches now claim from one budget of 512 MiB for the process (`inventory/src/storage/budget.rs`). One at work may hold as much as it leaves free. A partition on a common worker gives back what doesn't fit in half of the budget, when it rests. Records that are dropped are read from the snapshot, as older ones always were, so execution doesn't depend on it.
 
-**Tests.** `the_replicas_of_a_process_keep_stored_records_in_memory_only_within_one_budget` in `inventory/tests/inventory/cold.rs`, and one in `budget.rs`.
+That alone left 1,031 MiB: records stay in memory until a snapshot has them, which was up to 32 MB in each idle partition. A snapshot can't depend on a process's memory, and one by a leader's request takes 80 blocks. So under rules 5 time counts as work in an opened partition, once that has a sixteenth of a snapshot's work and more than the snapshot costs. It then takes one within 30 s.
 
-**Cost.** With more than three very busy partitions, or after a restart, more old records are read from the disk.
+**What is left.** An idle partition can still keep 2 MB of such records and an open chunk of 4 MB, which is 12 GB for 2,048. A partition that is solo takes no snapshot.
+
+**Tests.** `an_opened_partition_with_much_to_save_…` in `first_use.rs`, `the_replicas_of_a_process_keep_stored_records_in_memory_only_within_one_budget` in `inventory/tests/inventory/cold.rs`, and one in `budget.rs`.
+
+**Cost.** With more than three very busy partitions, or after a restart, more old records are read from the disk. Opened partitions with about 600 to 10,000 bookings a second take more snapshots.

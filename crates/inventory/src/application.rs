@@ -116,7 +116,10 @@ impl Application for Inventory {
         let has_news = summaries.any(|side| side.next_newcomer().is_some() || side.next_to_catch_up().is_some());
         let passing =
             (has_news || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        [self.pruning_due_ms(), now, passing, idle, book.first_deadline_ms()].into_iter().flatten().min()
+        [self.pruning_due_ms(), self.snapshot_due_ms(), now, passing, idle, book.first_deadline_ms()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {

@@ -24,6 +24,11 @@ use crate::state::side::{Side, Unsettled};
 use crate::storage::{BlobReader, CHUNK_ITEMS, Digester, Tombstones};
 use crate::views::restore::MIRROR_FORMAT;
 
+/// Records leave memory only by a snapshot, and opened partitions are many. So once one has done this share of the work for
+/// its next, time counts too, and brings it within so long.
+const TIMED_FROM_SHARE: u64 = 16;
+const TIMED_WITHIN_MS: u64 = 30_000;
+
 /// Its encoding, and that of everything in it, is that of format 1.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SavedSide {
@@ -41,11 +46,29 @@ struct SavedSide {
 impl Inventory {
     /// Snapshots are further apart the more they cost, so that they take a bounded share of the work.
     fn work_between_snapshots(&self) -> u64 {
+        self.config.snapshot_work.max(self.cost_of_snapshot())
+    }
+
+    fn cost_of_snapshot(&self) -> u64 {
         let pools: u64 = self.sides.iter().map(|side| u64::from(side.state.pools.len())).sum();
         let book = &self.book.state;
         let of_pools = if book.summary.rules.saves_rows_as_differences() { pools / 2 } else { 2 * pools };
-        let size = of_pools + (book.records.len() - book.summary.sweep.pruned) / 64;
-        self.config.snapshot_work.max(size)
+        of_pools + (book.records.len() - book.summary.sweep.pruned) / 64
+    }
+
+    /// The work that each millisecond counts for, if any.
+    fn work_of_time(&self) -> Option<u64> {
+        let BookSummary { rules, work_since_snapshot, .. } = self.book.state.summary;
+        let from = || (self.config.snapshot_work / TIMED_FROM_SHARE).max(self.cost_of_snapshot());
+        let counts = self.partition.is_opened() && rules.snapshots_in_time() && work_since_snapshot > from();
+        counts.then(|| self.work_between_snapshots().div_ceil(TIMED_WITHIN_MS))
+    }
+
+    /// When time alone will have brought the next snapshot.
+    pub(crate) fn snapshot_due_ms(&self) -> Option<u64> {
+        let (rate, summary) = (self.work_of_time()?, &self.book.state.summary);
+        let left = self.work_between_snapshots().saturating_sub(summary.work_since_snapshot);
+        Some(summary.time_ms.saturating_add(left.div_ceil(rate)))
     }
 
     /// Whether other replicas may differ on whether a snapshot is due.
@@ -60,8 +83,10 @@ impl Inventory {
     pub(crate) fn count_toward_snapshot(&mut self, work: u64, request: u64) -> bool {
         let between = self.work_between_snapshots();
         let work = work + between.div_ceil(REQUESTS_PER_SNAPSHOT).saturating_mul(request) / CHUNK_ITEMS;
+        let passed_ms = self.book.state.summary.time_ms.saturating_sub(self.book.start().summary.time_ms);
+        let of_time = self.work_of_time().map_or(0, |rate| rate.saturating_mul(passed_ms));
         let done = &mut self.book.state.summary.work_since_snapshot;
-        *done = done.saturating_add(work);
+        *done = done.saturating_add(work).saturating_add(of_time);
         *done >= between
     }
 

@@ -435,3 +435,21 @@ fn a_recall_takes_only_the_placed_units_that_it_asks_for() {
     assert_eq!(placed_after(Ask::RecallSome(pair(), wanted(&[9]))), "0-3");
     assert_eq!(placed_after(Ask::RecallSome(pair(), wanted(&[2, 3, 9]))), "0-1,3");
 }
+
+#[test]
+fn an_opened_partition_with_much_to_save_takes_one_snapshot_when_it_is_idle() {
+    let snapshots_after = |refusals: usize| {
+        let mut market = Market::new();
+        market.pair.app.config.snapshot_work = 400_000;
+        [AIR, RAIL].into_iter().for_each(|ledger| _ = market.pull(ledger, acme()));
+        let chain = &mut market.pair;
+        let cancels = Vec::from_iter((0..refusals).map(|n| amend("cancel", &format!("c{n}"), &format!("b{n}"))));
+        cancels.chunks(1_000).for_each(|some| _ = chain.commit(vec![chain.batch(some)]));
+        let before = chain.snapshots.len();
+        [30_000, 600_000].map(|ms| {
+            crate::retention::wait(chain, ms);
+            chain.snapshots.len() - before
+        })
+    };
+    assert_eq!([10, 10_000].map(snapshots_after), [[0, 0], [1, 1]]);
+}

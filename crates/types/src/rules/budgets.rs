@@ -7,4 +7,10 @@ impl Rules {
     pub fn shares_out_openings(self) -> bool {
         self >= Rules::V5
     }
+
+    /// Whether time brings an opened partition's snapshot, once it has much to save. Before, only work did, so an idle one
+    /// kept that in memory for good.
+    pub fn snapshots_in_time(self) -> bool {
+        self >= Rules::V5
+    }
 }
