@@ -8,6 +8,8 @@
 
 That alone left 1,031 MiB: records stay in memory until a snapshot has them, which was up to 32 MB in each idle partition. A snapshot can't depend on a process's memory, and one by a leader's request takes 80 blocks. So under rules 5 time counts as work in an opened partition, once that has a sixteenth of a snapshot's work and more than the snapshot costs. It then takes one within 30 s.
 
+The process still held 1,000 to 1,300 MiB, of which only 322 were in use after 40 s: the allocator returns freed memory only amid other work. So a thread now has it do that whenever the process has been idle for 5 s (`chimera/src/allocator.rs`). Only the script tests that.
+
 **What is left.** An idle partition can still keep 2 MB of such records and an open chunk of 4 MB, which is 12 GB for 2,048. A partition that is solo takes no snapshot.
 
 **Tests.** `an_opened_partition_with_much_to_save_…` in `first_use.rs`, `the_replicas_of_a_process_keep_stored_records_in_memory_only_within_one_budget` in `inventory/tests/inventory/cold.rs`, and one in `budget.rs`.
