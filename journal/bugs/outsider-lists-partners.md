@@ -20,3 +20,5 @@
 **What is left.** A changed program can still find a partition that lacks a side, since the replica must ask whoever claims to have that opening: it may know none of the partner's present validators. It can also dial a busy partition's own trunk.
 
 **Cost.** An unknown peer with a claim waits a second longer for its first answer. There is one new message.
+
+**Undone.** A tester (a model) then had two ledgers each replace their validators while the other was dark, and open their sides afterwards. Each side took the other's new validators for strangers and had nothing that it could show them, so their bundles never committed. A stranded combination is worse than the leak, so the fix was taken out, and the bug is open again. The code is in commit 586a015a. A next attempt needs a way for a side whose opening the other can't check to be heard, and that story as a test.

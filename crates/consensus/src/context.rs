@@ -70,12 +70,6 @@ impl Context {
         sets.flat_map(|set| (0..set.validators.len()).map(move |seat| set.validators[seat].card.clone()))
     }
 
-    /// Whether a peer is one of those.
-    pub fn is_present(&self, peer: &Identity) -> bool {
-        let Config { history, network, .. } = &self.config;
-        self.ledgers().iter().any(|&ledger| history.lineages.latest(network, ledger).weight_of(peer) > 0)
-    }
-
     /// The round trip that the genesis gives, or a generous guess.
     pub fn round_trip_to_region(&self, region: &str) -> Duration {
         let known = self.config.network.round_trip_ms(&self.config.region, region);

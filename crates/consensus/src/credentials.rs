@@ -8,7 +8,6 @@ use chimera_types::{Hash, Identity, LedgerId, Network, Secret, Signature};
 
 use crate::context::Context;
 use crate::followers::credential;
-use crate::strangers::{self, Silences};
 use crate::{Message, Output};
 
 /// So many refusals in a row are no accident.
@@ -49,38 +48,20 @@ pub(crate) struct Credentials {
     /// Signed when it is first needed.
     introduction: Option<Message>,
     shown_to: BTreeSet<Identity>,
-    silences: Silences,
     /// When a validator last told this archive how the chain stands, which it does only for those that it knows.
     pub news_at: Option<Duration>,
     /// How often validators have called it unknown since. Once or twice may only mean that one has restarted.
     refusals: u32,
 }
 
-/// A follower learns an opened partition's validators only once they know it, so it begins with those of the base chains.
-fn may_validate(cx: &Context, peer: &Identity) -> bool {
-    *peer != cx.me && (cx.members.is_validator(peer) || (cx.config.partition.is_opened() && cx.is_present(peer)))
-}
-
 impl Credentials {
-    /// Comes before [`Credentials::introduce_to`]. An opened partition doesn't tell a stranger that it is one.
-    pub fn remind_silent(&mut self, cx: &Context, peers: &[Identity]) -> Option<Output> {
-        if !cx.config.partition.is_opened() {
-            return None;
-        }
-        let to = self.silences.note_sent(cx, peers.iter().copied().filter(|peer| may_validate(cx, peer)));
-        to.iter().for_each(|peer| self.show_again(peer));
-        let message = to.first().and_then(|_| strangers::acquaintance(cx))?;
-        Some(Output::Send { to, message, durable: false })
-    }
-
     /// What must go before a message to `peers`, for those that may not know this follower.
     pub fn introduce_to(&mut self, cx: &Context, peers: &[Identity]) -> Vec<Output> {
         let (keys, network) = (&cx.config.accounts, &cx.config.network);
         if keys.is_empty() && cx.config.permit.is_none() {
             return Vec::new();
         }
-        let is_new =
-            |peer: &Identity| !self.shown_to.contains(peer) && may_validate(cx, peer) && self.shown_to.insert(*peer);
+        let is_new = |peer: &Identity| cx.members.is_validator(peer) && self.shown_to.insert(*peer);
         let to: Vec<_> = peers.iter().copied().filter(is_new).collect();
         if to.is_empty() {
             return Vec::new();
@@ -92,9 +73,8 @@ impl Credentials {
         introduction.into_iter().chain(cx.config.permit.map(Message::Permit)).map(send).collect()
     }
 
-    /// Notes what a message shows of whether validators accept this replica.
+    /// Notes what a message shows of whether validators accept this archive.
     pub fn observe(&mut self, cx: &Context, from: &Identity, message: &Message) {
-        self.silences.note_heard(from);
         match message {
             _ if cx.config.permit.is_none() || cx.members.everyone().committee.index_of(from).is_none() => {}
             Message::Unknown => self.refusals = self.refusals.saturating_add(1),

@@ -78,7 +78,6 @@ mod schedule;
 mod status;
 mod steps;
 mod storage;
-mod strangers;
 mod sync;
 #[cfg(test)]
 mod testing;

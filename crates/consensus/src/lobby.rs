@@ -54,7 +54,7 @@ impl Lobby {
     pub fn keep(&mut self, from: Identity, message: &Message, now: Duration) -> bool {
         let Some(guest) = self.guests.get_mut(&from) else { return false };
         guest.heard_at = now;
-        if matches!(message, Message::Follow { .. } | Message::Ask { .. } | Message::FetchOpening(_)) {
+        if matches!(message, Message::Follow { .. } | Message::Ask { .. }) {
             match guest.questions.iter_mut().find(|old| discriminant(*old) == discriminant(message)) {
                 Some(old) => *old = message.clone(),
                 None => guest.questions.push(message.clone()),

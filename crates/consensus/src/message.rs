@@ -160,8 +160,6 @@ pub enum Message {
         steps: Vec<Step>,
         opening: Arc<Handover>,
     },
-    /// The signatures on a partition's openings or handovers, which show that the sender knows of it already.
-    Acquaintance(Vec<Quorum>),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

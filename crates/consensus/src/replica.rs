@@ -60,7 +60,6 @@ use crate::steps::submitting::submitting;
 use crate::steps::views::views;
 use crate::steps::voting::voting;
 use crate::storage::{Offer, Storage};
-use crate::strangers::Strangers;
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
@@ -99,7 +98,6 @@ pub struct Replica<A, D> {
     rejoin: Rejoin,
     schedule: Schedule,
     storage: Storage<D>,
-    strangers: Strangers,
     subscriptions: Subscriptions,
     verdicts: Verdicts,
     voter: Voter,
@@ -125,17 +123,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.schedule.want_tick_if(!is_known || !message.is_light());
         self.openings.keep_if_early(&self.cx, from, &message);
         let is_seated = !is_known && self.lobby.keep(from, &message, self.cx.now.monotonic);
-        let is_stranger = !is_known && !self.followers.has_admitted(&from) && self.strangers.include(&self.cx, &from);
         match message {
-            Message::Introduce(keys) => self.on_introduction(from, keys),
-            Message::SubmitAhead(entry, awaited) => self.on_submit_ahead(from, entry, awaited),
-            Message::Permit(permit) => contacts!(self).on_permit(from, &permit),
-            Message::Acquaintance(shown) if is_stranger => {
-                self.strangers.on_acquaintance(&self.cx, &mut self.outbox, from, &shown)
-            }
-            Message::Acquaintance(_) => {}
-            Message::Handovers(_) | Message::Ancestors { .. } if is_stranger => self.on_strangers_proof(from, message),
-            _ if is_stranger => {}
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::FetchLineage(known) => lineage_gaps::send_later(&self.cx, &mut self.outbox, from, known),
             Message::FetchAncestors(start) => lineage_gaps::send_earlier(&self.cx, &mut self.outbox, from, start),
@@ -149,6 +137,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Steps { .. } => {}
             Message::Line { handover, line } => views!(self).on_line(from, &handover, line),
+            Message::Introduce(keys) => self.on_introduction(from, keys),
+            Message::SubmitAhead(entry, awaited) => self.on_submit_ahead(from, entry, awaited),
+            Message::Permit(permit) => contacts!(self).on_permit(from, &permit),
             Message::Follow { .. } | Message::Ask { .. } if is_seated => {}
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
@@ -673,7 +664,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
             offers: Offers::new(&cx),
             lobby: Default::default(),
             openings: Openings::default(),
-            strangers: Strangers::default(),
             overlay: Overlay::new(&cx),
             pacemaker: Pacemaker::new(&cx),
             parked: ParkedFetches::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use chimera_node::hindrances::{CharterClaim, Demands, Hindrances, HindrancesQuestion, warrant};
-use chimera_node::roll::{Outsider, RollCall, Venue};
+use chimera_node::roll::{Outsider, RollCall};
 use chimera_types::{Card, Identity, LedgerId, Network, Secret, Validator, ValidatorSet};
 
 /// Only the operator can ask.
@@ -25,7 +25,7 @@ impl Examiner {
         wait_max: Duration,
         are_enough: impl Fn(&Answers) -> bool,
     ) -> Result<Answers> {
-        let mut outsider = Outsider::new(Venue::listed(network, network.base_chain(ledger)))?;
+        let mut outsider = Outsider::new(network, network.base_chain(ledger))?;
         let operator = (self.operator.identity(), self.operator.sign(&warrant(network, &outsider.identity)));
         let question = RollCall::WhatHinders(HindrancesQuestion { demands: self.demands.clone(), operator });
         let read = |_, answer| if let RollCall::Hindrances(found) = answer { Some(found) } else { None };

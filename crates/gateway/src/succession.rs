@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use chimera_node::roll::{Response, Venue, call_from_outside};
+use chimera_node::roll::{Response, call_from_outside};
 use chimera_types::{Card, Identity, LedgerId, Network, ValidatorSet};
 
 use crate::hindrances::{Answers, Examiner};
@@ -89,9 +89,7 @@ fn of_newcomers(
 ) -> Result<Prospects> {
     let partitions = network.partitions().filter(|&partition| network.ledgers_of(partition).contains(&ledger));
     let answers = std::thread::scope(|scope| {
-        let call = |partition| {
-            anyhow::Ok((partition, call_from_outside(Venue::listed(network, partition), cards, None, wait_max)?))
-        };
+        let call = |partition| anyhow::Ok((partition, call_from_outside(network, partition, cards, None, wait_max)?));
         let calls: Vec<_> = partitions.map(|partition| scope.spawn(move || call(partition))).collect();
         calls.into_iter().map(|call| call.join().expect("a call doesn't panic")).collect::<Result<Vec<_>>>()
     })?;

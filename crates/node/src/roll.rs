@@ -205,31 +205,11 @@ pub struct Response {
     pub lead_ms: i64,
 }
 
-/// Where a key of no standing calls.
-#[derive(Clone, Copy)]
-pub struct Venue<'a> {
-    pub network: &'a Network,
-    pub partition: PartitionId,
-    /// An opened partition answers only if one of these is its own, and signed by a set that it knows.
-    pub proofs: &'a [Arc<Handover>],
-}
-
-impl<'a> Venue<'a> {
-    pub fn listed(network: &'a Network, partition: PartitionId) -> Venue<'a> {
-        Venue { network, partition, proofs: &[] }
-    }
-
-    fn acquaintance(&self) -> Option<Message> {
-        let own = self.proofs.iter().filter(|one| one.header.draft.partition == self.partition);
-        let signed = own.filter(|one| !one.is_unsigned_opening()).map(|one| one.decision.clone());
-        self.partition.is_opened().then(|| Message::Acquaintance(signed.collect()))
-    }
-}
-
 /// Calls validators at their cards' addresses from a key of no standing, as a command can. The handshake proves their
 /// keys and their network. Any `news` goes first. Returns the answers that came in time.
 pub fn call_from_outside(
-    venue: Venue,
+    network: &Network,
+    partition: PartitionId,
     cards: &[&Card],
     news: Option<&Message>,
     wait_max: Duration,
@@ -237,7 +217,7 @@ pub fn call_from_outside(
     let (start, mut said) = (Instant::now(), BTreeMap::new());
     // Only a call that names a leader is answered with particulars.
     let call = Call { leaders: Vec::from_iter(cards.first().map(|card| card.identity)), ..Call::default() };
-    ask_from_outside(venue, cards, (news, RollCall::Call(call)), wait_max, |from, answer| {
+    ask_from_outside((network, partition), cards, (news, RollCall::Call(call)), wait_max, |from, answer| {
         if let RollCall::Particulars(_, particulars) = &answer {
             said.insert(from, particulars.clone());
         }
@@ -249,34 +229,28 @@ pub fn call_from_outside(
 
 /// The same for any question. `read` picks out the answers to it.
 pub fn ask_from_outside<T>(
-    venue: Venue,
+    (network, partition): (&Network, PartitionId),
     cards: &[&Card],
     question: (Option<&Message>, RollCall),
     wait_max: Duration,
     read: impl FnMut(Identity, RollCall) -> Option<T>,
 ) -> Result<BTreeMap<Identity, T>> {
-    Outsider::new(venue)?.ask(cards, question, wait_max, read)
+    Outsider::new(network, partition)?.ask(cards, question, wait_max, read)
 }
 
 /// Keeps its connections from one such question to the next.
 pub struct Outsider {
     pub identity: Identity,
-    acquaintance: Option<Message>,
     endpoint: Endpoint,
     _transport: Transport,
 }
 
 impl Outsider {
-    pub fn new(venue @ Venue { network, partition, .. }: Venue) -> Result<Outsider> {
+    pub fn new(network: &Network, partition: PartitionId) -> Result<Outsider> {
         let secret = Secret::from_seed(crate::random()?);
         let identity = secret.identity();
         let transport = Transport::new(Settings::new(network.id(), secret))?;
-        Ok(Outsider {
-            identity,
-            acquaintance: venue.acquaintance(),
-            endpoint: transport.endpoint_for(network, partition)?,
-            _transport: transport,
-        })
+        Ok(Outsider { identity, endpoint: transport.endpoint_for(network, partition)?, _transport: transport })
     }
 
     pub fn ask<T>(
@@ -310,10 +284,7 @@ impl Outsider {
                 due += REPEAT_INTERVAL;
                 let silent = cards.iter().filter(|card| !answers.contains_key(&card.identity));
                 for card in silent {
-                    self.acquaintance
-                        .iter()
-                        .chain(news)
-                        .for_each(|news| endpoint.send(card.identity, encode(news).into()));
+                    news.iter().for_each(|news| endpoint.send(card.identity, encode(news).into()));
                     endpoint.send(card.identity, call.clone());
                 }
             }

@@ -17,7 +17,7 @@ use chimera_types::{
 };
 
 use crate::handover_store::read_in;
-use crate::roll::{Outsider, RollCall, SidesAnswer, SidesQuestion, Venue};
+use crate::roll::{Outsider, RollCall, SidesAnswer, SidesQuestion};
 use crate::{Config, Handle, Replica, data_dir, journals, read_checkpoint_for, read_key, read_network_of};
 
 /// Of each ledger. The asker comes back for more.
@@ -199,7 +199,7 @@ impl Shown {
     /// Follows one ledger's handovers to its present validators, and returns their answers.
     fn ask(&self, asked: LedgerId) -> Result<BTreeMap<Identity, SidesAnswer>> {
         let (network, lineages) = (&self.network, &self.lineages);
-        let mut outsider = Outsider::new(Venue::listed(network, network.base_chain(asked)))?;
+        let mut outsider = Outsider::new(network, network.base_chain(asked))?;
         let signature = network.scheme().sign(&self.secret, &warrant(self.ledger, outsider.identity));
         let latest = || [self.ledger, asked].map(|ledger| lineages.latest(network, ledger).id);
         let mut stuck_at = None;

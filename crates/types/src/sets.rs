@@ -305,18 +305,13 @@ impl Sets {
         }
         let known = self.lineages.clone().unwrap_or_default().get(&self.network, set.id);
         let due = Handover::opening(self.partition, known.ok_or(ProofError::UnknownSet(set.id))?);
+        let voters = Committee::new(self.network.scheme(), vec![due.set.clone()]);
+        let digest = decision.statement.digest(&self.network, self.partition);
         let is_sound = (&due.set, &due.header, &due.decision.statement) == (set, header, &decision.statement)
-            && self.is_signed_by(due.set.clone(), decision);
+            && decision.enclosed.is_empty()
+            && !voters.quorate(decision.signers.iter()).is_empty()
+            && voters.signed(&decision.signers, &digest, &decision.signature);
         if is_sound { Ok(due.set) } else { Err(ProofError::BadHandover) }
-    }
-
-    /// Whether a quorum of this set alone has signed the statement in this partition, whatever it says.
-    pub fn is_signed_by(&self, set: Arc<ValidatorSet>, quorum: &Quorum) -> bool {
-        let voters = Committee::new(self.network.scheme(), vec![set]);
-        let digest = quorum.statement.digest(&self.network, self.partition);
-        quorum.enclosed.is_empty()
-            && !voters.quorate(quorum.signers.iter()).is_empty()
-            && voters.signed(&quorum.signers, &digest, &quorum.signature)
     }
 
     /// Adds a step without verifying it, unless it can't be this partition's. It may be old, or leave a gap.

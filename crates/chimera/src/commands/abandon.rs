@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chimera_node::roll::{Response, Venue, call_from_outside};
+use chimera_node::roll::{Response, call_from_outside};
 use chimera_ops::{Approval, Approve, Operation, Proposal};
 use chimera_types::{Addition, Network, ValidatorSet};
 
@@ -58,6 +58,6 @@ fn has_let_it_pass(network: &Network, set: &ValidatorSet, addition: &Addition) -
         presence.seat(ledger).is_some_and(|seat| seat.set > named && seat.votes)
             && last.is_some_and(|last| last.as_ref().is_none_or(|last| last.partition < addition.partition))
     };
-    let answers = call_from_outside(Venue::listed(network, network.base_chain(ledger)), &cards, None, ANSWER_WAIT_MAX)?;
+    let answers = call_from_outside(network, network.base_chain(ledger), &cards, None, ANSWER_WAIT_MAX)?;
     Ok(set.has_correct_among(answers.iter().filter(|(_, answer)| says_so(answer)).map(|(validator, _)| *validator)))
 }

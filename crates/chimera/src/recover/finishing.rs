@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use chimera_consensus::witnesses::is_quorum;
 use chimera_consensus::{Fit, Message};
-use chimera_node::roll::{RollCall, Seat, Venue, ask_from_outside, call_from_outside};
+use chimera_node::roll::{RollCall, Seat, ask_from_outside, call_from_outside};
 use chimera_types::{
     Card, Committee, Handover, Header, Identity, Network, PartitionId, Quorum, Signers, ValidatorSet, Vote,
 };
 
-use super::plan::{Part, PlanFile, names, renewed};
+use super::plan::{Part, Plan, PlanFile, names, renewed};
 use super::restoring::deliver;
 use super::runner::{CALL_WAIT_MAX, side_by_side};
 use super::signing::SignatureFile;
@@ -69,12 +69,12 @@ fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
 
 /// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators. Returns whether
 /// it has left already.
-fn ensure_fits(venue: Venue, part: &Part, header: &Header) -> Result<bool> {
+fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &Header) -> Result<bool> {
     let (set, mut has_left) = (&part.set, false);
     persist(|| {
         let question = (None, RollCall::Ending(set.id, header.clone().into()));
         let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit.for_plan(&part.anchor)) } else { None };
-        let fits = ask_from_outside(venue, &cards(set), question, CALL_WAIT_MAX, read)?;
+        let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let (any, who) =
             (|fit| fits.values().any(|&own| own == fit), |fit| names([set], |v| fits.get(v) == Some(&fit)));
         ensure!(!any(Fit::Rivalled), "another handover has ended the epoch at {}", who(Fit::Rivalled));
@@ -103,9 +103,9 @@ fn ensure_fits(venue: Venue, part: &Part, header: &Header) -> Result<bool> {
 }
 
 /// Newcomers would vouch for a chain of which they have seen nothing, and sell its units.
-fn ensure_successors_have_signed(venue: Venue, next: &Arc<ValidatorSet>) -> Result<()> {
+fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next: &Arc<ValidatorSet>) -> Result<()> {
     persist(|| {
-        let answers = call_from_outside(venue, &cards(next), None, CALL_WAIT_MAX)?;
+        let answers = call_from_outside(network, partition, &cards(next), None, CALL_WAIT_MAX)?;
         let is_lost = |validator: &Identity| Some(answers.get(validator)?.presence.seat(next.id.ledger)?.lost);
         let owing = names([next], |validator| is_lost(validator) != Some(true));
         let complaint =
@@ -116,14 +116,14 @@ fn ensure_successors_have_signed(venue: Venue, next: &Arc<ValidatorSet>) -> Resu
 }
 
 /// Any two quorums share a validator, so only one plan gets past this, however its signers have changed their minds.
-fn gather_pledges(venue: Venue, part: &Part, to: &Handover) -> Result<()> {
+fn gather_pledges(network: &Network, partition: PartitionId, part: &Part, to: &Handover) -> Result<()> {
     let set = &part.set;
     persist(|| {
         let question = (None, RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
         let read = |_, answer| matches!(answer, RollCall::Pledged).then_some(());
-        let pledged = ask_from_outside(venue, &cards(set), question, CALL_WAIT_MAX, read)?;
+        let pledged = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let has_pledged = |validator: &Identity| pledged.contains_key(validator);
-        let is_done = is_quorum(set, has_pledged) || ensure_fits(venue, part, &to.header)?;
+        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, part, &to.header)?;
         Ok((!is_done)
             .then(|| format!("only these have pledged themselves to it: {}. Repeat this", names([set], has_pledged))))
     })
@@ -131,13 +131,13 @@ fn gather_pledges(venue: Venue, part: &Part, to: &Handover) -> Result<()> {
 
 /// Calls a set, with any news, until a quorum of it has reached a stage.
 fn await_quorum(
-    venue: Venue,
+    (network, partition): (&Network, PartitionId),
     set: &Arc<ValidatorSet>,
     news: Option<&Message>,
     (stage, has_reached): (&str, impl Fn(&Seat) -> bool),
 ) -> Result<()> {
     persist(|| {
-        let answers = call_from_outside(venue, &cards(set), news, CALL_WAIT_MAX)?;
+        let answers = call_from_outside(network, partition, &cards(set), news, CALL_WAIT_MAX)?;
         let seat = |validator: &Identity| answers.get(validator).and_then(|answer| answer.presence.seat(set.id.ledger));
         let is_there = |validator: &Identity| seat(validator).is_some_and(&has_reached);
         let complaint = || format!("only these {stage}: {}. Start the others, and repeat this", names([set], is_there));
@@ -146,11 +146,7 @@ fn await_quorum(
 }
 
 /// Makes this the only plan that can be finished, and returns the handover of each part.
-pub fn settle_on(
-    network: &Network,
-    PlanFile { plan, openings, .. }: &PlanFile,
-    signatures: &[PathBuf],
-) -> Result<Vec<Handover>> {
+pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Result<Vec<Handover>> {
     let mut signed = BTreeMap::new();
     for path in signatures {
         let file: SignatureFile = files::read_json(path)?;
@@ -159,29 +155,22 @@ pub fn settle_on(
     }
     let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(network, partition));
     let handovers = plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?;
-    let proofs = &proofs(&handovers, openings);
     let due = side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, part), handover)| {
-        let has_left = ensure_fits(Venue { network, partition, proofs }, part, &handover.header)
-            .with_context(place(network, partition))?;
+        let has_left =
+            ensure_fits(network, partition, part, &handover.header).with_context(place(network, partition))?;
         Ok((!has_left).then_some((partition, part, handover)))
     })?;
     let due = Vec::from_iter(due.into_iter().flatten());
     for &(partition, part, _) in due.iter().filter(|(_, part, _)| part.may_have_dropped_handover()) {
-        ensure_successors_have_signed(Venue { network, partition, proofs }, &part.next_set)
-            .with_context(place(network, partition))?;
+        ensure_successors_have_signed(network, partition, &part.next_set).with_context(place(network, partition))?;
     }
     // The first goes alone, so that two plans can't each win some of the partitions.
     for due in <[_; 2]>::from(due.split_at(due.len().min(1))) {
         side_by_side(due, |&(partition, part, handover)| {
-            gather_pledges(Venue { network, partition, proofs }, part, handover).with_context(place(network, partition))
+            gather_pledges(network, partition, part, handover).with_context(place(network, partition))
         })?;
     }
     Ok(handovers)
-}
-
-/// What shows the opened partitions that this is no stranger. A plan can lack a partition's signed openings.
-fn proofs(handovers: &[Handover], openings: &[Arc<Handover>]) -> Vec<Arc<Handover>> {
-    handovers.iter().cloned().map(Arc::new).chain(openings.iter().cloned()).collect()
 }
 
 fn place(network: &Network, partition: PartitionId) -> impl Fn() -> String {
@@ -190,13 +179,12 @@ fn place(network: &Network, partition: PartitionId) -> impl Fn() -> String {
 
 pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()> {
     let network = &*genesis::read_checked(genesis)?;
-    let file @ PlanFile { plan, pages, openings, .. } = &PlanFile::read(path, network)?;
-    let handovers = settle_on(network, file, signatures)?;
-    let proofs = &proofs(&handovers, openings);
+    let PlanFile { plan, pages, .. } = PlanFile::read(path, network)?;
+    let handovers = settle_on(network, &plan, signatures)?;
     // The set that signed a handover tells its successors.
     side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, Part { set, .. }), handover)| {
         let (news, stage) = (Message::Handovers(vec![Arc::new(handover.clone())]), |seat: &Seat| seat.set > set.id);
-        await_quorum(Venue { network, partition, proofs }, set, Some(&news), ("have the new epoch", stage))
+        await_quorum((network, partition), set, Some(&news), ("have the new epoch", stage))
             .with_context(place(network, partition))
     })?;
     if plan.is_preliminary {
@@ -206,16 +194,16 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
     side_by_side(&Vec::from_iter(&plan.parts), |&(&partition, Part { set, next_set, .. })| {
         let stage = |seat: &Seat| seat.set > set.id && seat.votes;
         let advice = if *next_set == renewed(set) { "" } else { ", whose new validators may need a plan of their own" };
-        await_quorum(Venue { network, partition, proofs }, next_set, None, ("vote in the new epoch", stage))
+        await_quorum((network, partition), next_set, None, ("vote in the new epoch", stage))
             .with_context(|| place(network, partition)() + advice)
     })?;
     println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
     // The base chain counts the caps anew once it is done, so the others must know their bookings before.
-    let mut lists = Vec::from_iter(pages);
+    let mut lists = Vec::from_iter(&pages);
     lists.sort_by_key(|&(&partition, _)| partition == network.base_chain(plan.ledger));
     for to_the_end in [false, true] {
         for &(&partition, pages) in &lists {
-            let is_done = deliver(Venue { network, partition, proofs }, &plan.parts[&partition], pages, to_the_end);
+            let is_done = deliver((network, partition), &plan.parts[&partition], pages, to_the_end);
             match (is_done.with_context(place(network, partition))?, network.partition_name(partition)) {
                 _ if !to_the_end => {}
                 (true, name) => println!("The proven bookings of {name} are restored."),

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use chimera_consensus::witnesses::is_quorum;
 use chimera_inventory::Page;
-use chimera_node::roll::{Outsider, RollCall, Venue};
-use chimera_types::Identity;
+use chimera_node::roll::{Outsider, RollCall};
+use chimera_types::{Identity, Network, PartitionId};
 
 use super::plan::{Part, names};
 use super::runner::CALL_WAIT_MAX;
@@ -23,8 +23,13 @@ const POLL: Duration = Duration::from_millis(5);
 
 /// Returns once a quorum has all pages. With `to_the_end` it waits until they are carried out too, and returns false if
 /// that awaits a partner.
-pub fn deliver(venue: Venue, part: &Part, pages: &[Page], to_the_end: bool) -> Result<bool> {
-    let (mut outsider, set) = (Outsider::new(venue)?, &part.next_set);
+pub fn deliver(
+    (network, partition): (&Network, PartitionId),
+    part: &Part,
+    pages: &[Page],
+    to_the_end: bool,
+) -> Result<bool> {
+    let (mut outsider, set) = (Outsider::new(network, partition)?, &part.next_set);
     let all = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
     let (mut cards, mut reached, mut since, mut sent, mut turn) =
         (all.clone(), None, Instant::now(), None::<Instant>, 0);

@@ -1,6 +1,6 @@
 //! The inputs of a follower's first visit to an opened partition, which wait in the [`crate::lobby`].
 
-use chimera_types::{Application, Disk, Entry, Hash, Identity, Rejection, SetId, Signature, Transit};
+use chimera_types::{Application, Disk, Entry, Hash, Identity, Rejection, Signature, Transit};
 
 use super::Replica;
 use crate::lobby::Forerunner;
@@ -46,26 +46,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// A guest that was told no opening could subscribe to nothing. So it gets all that it would ask for next.
-    fn welcome(&mut self, guest: Identity, known: SetId) {
-        let now = self.cx.now;
-        if self.knows(&guest) {
-            let others = self.cx.ledgers().iter().filter(|&&ledger| ledger != known.ledger);
-            let latest = |&ledger: &_| self.cx.config.history.lineages.latest(&self.cx.config.network, ledger).id;
-            for set in Vec::from_iter(others.map(latest).chain([known])) {
-                self.receive(guest, Message::FetchOpening(set), now);
-            }
-            self.receive(guest, Message::Follow { proposals: false, dormant: false }, now);
-        }
-    }
-
     pub(super) fn serve_lobby(&mut self) {
         let (decided, now) = (self.cx.ledgers().iter().map(|&ledger| self.decided(ledger).0).sum(), self.cx.now);
         for (from, message) in self.lobby.admit(decided, now.monotonic, |key| self.app.party_of(key).is_some()) {
-            match message {
-                Message::FetchOpening(known) => self.welcome(from, known),
-                other => self.receive(from, other, now),
-            }
+            self.receive(from, message, now);
         }
         for kept in self.lobby.take_entries(now.monotonic, |transit| mempool::has_come(&*self.app, transit)) {
             if self.is_leader()

@@ -8,7 +8,7 @@ use super::Replica;
 use crate::steps::deciding::deciding;
 use crate::steps::rejoining::rejoining;
 use crate::steps::views::views;
-use crate::{Message, Now, Output, Standing};
+use crate::{Now, Output, Standing};
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// Begins a side that this validator's own base chain has opened under `set`, which must be in the lineages by now.
@@ -47,18 +47,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         deciding!(self).on_handovers(from, handovers);
         if lacked_a_side && !self.cx.members.lacks_a_side() {
             self.take_early_messages();
-        }
-    }
-
-    /// Handovers prove themselves, whoever brings them. A stranger is asked for more only toward an opening that is lacking.
-    pub(super) fn on_strangers_proof(&mut self, from: Identity, message: Message) {
-        match message {
-            Message::Handovers(handovers) => self.on_handovers(from, &handovers),
-            Message::Ancestors { steps, opening } => self.on_ancestors(from, &steps, opening),
-            _ => {}
-        }
-        if !self.cx.members.lacks_a_side() && !self.knows(&from) && self.strangers.include(&self.cx, &from) {
-            self.outbox.withhold_from(&from);
         }
     }
 

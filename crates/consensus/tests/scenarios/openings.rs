@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chimera_consensus::{Herald, Message, Note, Output, Standing, Tidings};
-use chimera_types::testing::{signed_by, sum_of_votes};
+use chimera_consensus::{Herald, Message, Note, Standing, Tidings};
+use chimera_types::testing::signed_by;
 use chimera_types::*;
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret, set};
@@ -301,47 +301,4 @@ fn a_gateway_whose_checkpoint_is_later_than_an_opening_follows_the_hashes_back_t
     cluster.start(GATEWAY);
     cluster.run(2_000);
     assert_eq!(*cluster.replica(GATEWAY).sets().first(B), first);
-}
-
-#[test]
-fn a_stranger_gets_no_answer_until_it_shows_that_it_knows_of_the_partition() {
-    let mut cluster = opened();
-    cluster.run(2_000);
-    let opening = cluster.replica(0).sets().opening(B).unwrap().clone();
-    let unsigned = Handover::opening(opening.header.draft.partition, opening.set.clone());
-    let later = Arc::new(Handover::opening(opening.header.draft.partition, set(B, 7, 4..8)));
-    let (statement, voters) =
-        (&opening.decision.statement, Committee::new(Scheme::Simulated, vec![opening.set.clone()]));
-    let digest = statement.digest(&cluster.network, opening.header.draft.partition);
-    let [too_few, signed_by_others] =
-        [4..6, 4..8].map(|keys| sum_of_votes(&voters, &digest, statement.clone(), keys.map(secret)).unwrap());
-    let stranger = secret(99).identity();
-    let questions = [
-        Message::FetchOpening(opening.set.id),
-        Message::FetchLine(opening.set.id),
-        Message::FetchSteps { after: vec![opening.set.id], count: 1 },
-        Message::Follow { proposals: true, dormant: false },
-        Message::Ask { round: 1 },
-        Message::Quorum(opening.decision.clone()),
-        Message::Handovers(vec![later]),
-        Message::RollCall(Default::default()),
-    ];
-    let is_answer = |output: &Output| match output {
-        Output::Send { to, .. } => to.contains(&stranger),
-        other => matches!(other, Output::RollCall { .. }),
-    };
-    let mut answers_after = |shown: Quorum| {
-        let now = cluster.clock();
-        let replica = cluster.replica(0);
-        replica.receive(stranger, Message::Acquaintance(vec![shown]), now);
-        let is_answered = |question: &&Message| {
-            replica.receive(stranger, (*question).clone(), now);
-            replica.tick(now);
-            replica.outputs().iter().any(is_answer)
-        };
-        questions.iter().filter(is_answered).count()
-    };
-    assert_eq!(answers_after(unsigned.decision), 0);
-    assert_eq!(answers_after(too_few), 0);
-    assert_eq!(answers_after(signed_by_others), questions.len());
 }

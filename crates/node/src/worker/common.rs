@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
-use chimera_types::{Identity, LedgerId, PartitionId};
+use chimera_types::PartitionId;
 use parking_lot::Mutex;
 
 use super::links::Desk;
@@ -208,12 +208,12 @@ impl<H: Hook> Common<H> {
                 if links.end_talk(id, &peer) {
                     mailbox.forward(Event::Down(peer), false);
                 }
-                return self.report_loss(id, peer);
+                return links.reset(id, peer);
             }
         } else if is_frame {
             let (is_known, until) = (links.endpoint.knows(&peer), Instant::now() + HANDSHAKE_TIME_MAX);
             if !self.allowances.admit(&event, is_known) {
-                return self.report_loss(id, peer);
+                return links.reset(id, peer);
             }
             self.parked.push_back(Parked { partition: id, event, is_known, until });
             return self.worker.launcher.knock(peer, id);
@@ -223,20 +223,11 @@ impl<H: Hook> Common<H> {
         }
     }
 
-    /// A running replica is silent to strangers, so they must not hear that there is none. Followers repeat themselves.
-    fn report_loss(&mut self, id: PartitionId, peer: Identity) {
-        let (shared, network) = (&self.worker.launcher.shared, self.worker.launcher.shared.network());
-        let validates = |ledger: &LedgerId| shared.lineages.latest(&network, *ledger).weight_of(&peer) > 0;
-        if id.members().is_none_or(|members| network.knows(id) && members.iter().any(validates)) {
-            self.worker.tools.links.reset(id, peer);
-        }
-    }
-
     fn expire(&mut self) {
         let now = Instant::now();
         while let Some(Parked { partition, event, is_known, .. }) = self.parked.pop_front_if(|one| one.until <= now) {
             self.allowances.release(&event, is_known);
-            self.report_loss(partition, event.peer());
+            self.worker.tools.links.reset(partition, event.peer());
         }
         while self.sought.pop_front_if(|(until, _)| *until <= now).is_some() {}
     }

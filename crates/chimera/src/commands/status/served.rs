@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use chimera_gateway::status::OwnSeat;
 use chimera_node::particulars::LedgerTag;
-use chimera_node::roll::{RollCall, Venue, ask_from_outside};
+use chimera_node::roll::{RollCall, ask_from_outside};
 use chimera_types::{Card, LedgerId, Network};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ impl Served {
                 Some(Served { by_key: among(&tags), configured: among(&configured) })
             };
             let (base, question) = (network.base_chain(ledger), (None, RollCall::WhichLedgers));
-            ask_from_outside(Venue::listed(network, base), &[card], question, ANSWER_WAIT_MAX, read)
+            ask_from_outside((network, base), &[card], question, ANSWER_WAIT_MAX, read)
         };
         let answers = std::thread::scope(|scope| {
             let calls = Vec::from_iter(seats.iter().map(|seat| scope.spawn(move || call(seat))));

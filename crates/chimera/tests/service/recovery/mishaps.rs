@@ -62,8 +62,10 @@ fn a_hold_that_was_paid_and_rooms_that_were_brought_home_stay_off_sale_until_the
     ["paid", "ends"].iter().for_each(|key| drop(site.run("account", &format!("cancel {key} --partition hotel")).ok()));
     site.run("account", "book hotel:home").exits(3);
     site.run("account", "book hotel:room rail:seat").exits(3);
-    assert_eq!(site.read("plan.closed.csv"), "ledger,pool,units,partition\nhotel,home,1-1,hotel\n");
-    assert_eq!(site.read("plan.doubtful.csv"), "ledger,pool,units,partition\nhotel,home,0-0,hotel\n");
+    let list = |units| {
+        format!("ledger,pool,units,partition,pool_encoding,only_for,closed_by\nhotel,home,{units},hotel,,,recovery\n")
+    };
+    assert_eq!([site.read("plan.closed.csv"), site.read("plan.doubtful.csv")], ["1-1", "0-0"].map(list));
     // The operator has heard of the other sale too late for the plan.
     site.write("stock.csv", site.read("plan.csv").replace(",0-99,", ",1-99,"));
     site.run("hotel", "reopen --ledger hotel --list plan.closed.csv").ok();
@@ -280,7 +282,7 @@ fn no_other_plan_is_signed_while_a_finish_is_about_to_deliver_its_handovers() {
     }
     site.sign("a", "first").ok();
     let network = chimera_node::read_network(&site.path("genesis.json")).unwrap();
-    settle_on(&network, &PlanFile::read(&site.path("first"), &network).unwrap(), &[site.path("first.a")]).unwrap();
+    settle_on(&network, &PlanFile::read(&site.path("first"), &network).unwrap().plan, &[site.path("first.a")]).unwrap();
     site.kill("a");
     site.start("a");
     site.sign_anew("a", "second").fails_with("has begun to carry out another plan");
