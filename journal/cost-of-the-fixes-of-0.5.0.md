@@ -23,3 +23,16 @@ Networks that bugs of 0.4.0 had left stuck were made with that program and upgra
 | 7188fbc9 | 517 / 1,038 | 0 | 20.1 | 0% |
 
 They show neither a cost nor a gain. The machine is nearly full at that rate, so a run can fall behind with either program. Twelve ledgers have not been timed. A cost is likelier there, since a validator now opens the file of its last votes for each vote.
+
+The same runs were made with 38c8484d, which has the fixes of pulls, budgets, the solo quota and recoveries. It still had the silence to strangers, which was undone afterwards, and lacked the timed snapshots and the return of freed memory. All six histories passed.
+
+| Run, in order | p50 / p99, ms | Turned away | Validators' cores | CPU that the host took back |
+|---|--:|--:|--:|--:|
+| 2e19c514 | 1,768 / none | 89,395 | 20.6 | 4% |
+| 38c8484d | 1,143 / 3,641 | 141 | 19.8 | 11% |
+| 2e19c514 | 1,271 / 2,683 | 508 | 18.9 | 13% |
+| 38c8484d | 556 / 1,120 | 0 | 19.6 | 1% |
+| 2e19c514 | 399 / 766 | 0 | 19.8 | 0% |
+| 38c8484d | 452 / 862 | 0 | 20.2 | 1% |
+
+The median CPU time is 2.5% higher, which is within the old program's range. In the one quiet pair the new program's waits are 13% longer, so a small cost is possible. This load has no shared pools.

@@ -21,4 +21,4 @@
 
 **Cost.** An unknown peer with a claim waits a second longer for its first answer. There is one new message.
 
-**Undone.** A tester (a model) then had two ledgers each replace their validators while the other was dark, and open their sides afterwards. Each side took the other's new validators for strangers and had nothing that it could show them, so their bundles never committed. A stranded combination is worse than the leak, so the fix was taken out, and the bug is open again. The code is in commit 586a015a. A next attempt needs a way for a side whose opening the other can't check to be heard, and that story as a test.
+**Undone.** A tester (a model) then had two ledgers each replace their validators while the other was dark, and open their sides afterwards. Each side took the other's new validators for strangers and had nothing that it could show them, so their bundles never committed. A stranded combination is worse than the leak, so the fix was taken out, and the bug is open again. The code is in commit 586a015a. The tester traced it: while a side is lacking, the partition admits no account, so the marketplace's gateway is a stranger and can't carry the openings over. A next attempt should have no strangers until every side has opened, and that story as a test.

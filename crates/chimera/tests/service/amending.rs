@@ -74,6 +74,8 @@ fn no_stay_loses_a_night_and_an_unclear_command_closes_nothing() {
     ] {
         amend(&site, words).fails_with(why);
     }
+    site.run("hotel", "retire --ledger hotel S/07-31").ok();
+    assert!(amend(&site, "D/08-01 --to S/07-31").exits(3).err.contains("every new pool is retired"));
     book(&site, "ben", &[(&["D/08-01", "D/08-02"], 2)]);
     assert!(amend(&site, "D/08-01 --to D/08-02").exits(3).out.contains("it has the new pool already"));
     assert_eq!(rooms(&site, "anna"), "D/08-01:1 D/08-02:1");

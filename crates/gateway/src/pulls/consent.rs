@@ -55,11 +55,18 @@ impl PullTask {
         self.steps.push((context.partition, Step::CheckConsent(ledger)));
     }
 
-    /// At each member's base chain in turn.
+    /// At each member's base chain in turn. One that is catching up may not yet show that the partition is in use, where a
+    /// repeat has its answer.
     pub(super) fn check_overlap(&mut self, ledger: LedgerId, context: &Context) {
+        let members = context.network.ledgers_of(self.home);
+        if !context.view().is_ready(Some(ledger))
+            || members.iter().all(|&member| self.is_introduced_by(member, context))
+        {
+            return;
+        }
         let sets = &mut self.round.sets;
         sets.insert(ledger, context.replica.sets().latest(ledger).clone());
-        if sets.len() == context.network.ledgers_of(self.home).len() && lacks_overlap(sets.values().map(|set| &**set)) {
+        if sets.len() == members.len() && lacks_overlap(sets.values().map(|set| &**set)) {
             self.end = Some(Progress::Fail(errors::lacks_overlap()));
         }
     }

@@ -18,7 +18,7 @@ use serde_json::json;
 
 use self::ways::Ways;
 use super::control::{Selected, Selection};
-use super::ending::{TurnedAway, is_pending};
+use super::ending::{TurnedAway, Undone, is_pending};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
 use super::{catalog, manifest};
 
@@ -186,7 +186,12 @@ async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bo
     );
     let new = Vec::from_iter(new);
     let are_known = async { catalog::ensure_known(connection, ledger, &new).await.context("this run changed nothing") };
-    tokio::try_join!(selected.ensure_known(), are_known).map(drop)
+    tokio::try_join!(selected.ensure_known(), are_known)?;
+    // A pattern may also match past nights, whose new pools are retired too.
+    let retired = catalog::unlisted(connection, ledger, new.iter().map(String::as_str).collect(), false).await?;
+    let has_room = new.is_empty() || retired.len() < new.len();
+    ensure!(has_room, Undone::Refused("every new pool is retired; this run changed nothing".into()));
+    Ok(())
 }
 
 fn print_plan(Found { amend, holds, .. }: &Found, json: bool) -> Result<()> {
