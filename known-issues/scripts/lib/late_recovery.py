@@ -37,10 +37,15 @@ def recover_again(net, orders, plans):
             validator.start()
             if run.returncode:
                 note("REFUSED", attempt, validator.label, run.stderr.splitlines()[-1])
+                if attempt == 0:
+                    continue  # The first round only brings the ledger to rest.
                 own.sort(key=lambda one: one is not validator)
                 time.sleep(3)
                 break
         else:
+            if attempt == 0:
+                time.sleep(3)
+                continue
             finish = lambda: hotel.run(
                 "recover", "finish", plan, *(f"{plan}.{one.label}" for one in own), "--genesis", "genesis.json"
             )
