@@ -7,7 +7,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Bundle, Key, Want};
-use chimera_ops::{BookingState, Held, Keep};
+use chimera_ops::{BookingState, Effect, Held, Keep};
 use chimera_types::LedgerId;
 
 use crate::joint::Market;
@@ -232,6 +232,14 @@ impl Market<'_> {
         let mut ended = None;
         if title.kind == Kind::Amendment {
             let found = other.as_ref().map(|other| self.book.records.find(other, Ordinal::MAX));
+            let state = found.as_ref().and_then(|found| Some(found.booking(&self.book.records)?.3));
+            let confirms = matches!(answer.verdict.effect, Some(Effect::Confirmed | Effect::AlreadyConfirmed));
+            if (confirms && state == Some(BookingState::Expired))
+                && self.book.summary.rules.restores_no_void_confirmations()
+            {
+                // The hold has run out since an earlier recovery, so a repeat must be refused.
+                return None;
+            }
             let booking = found.and_then(|found| found.first).map(|(ordinal, _)| Var(ordinal));
             answer.trailer.awaited = other.filter(|_| booking.is_none()).map(|other| other.key.into());
             role = Role::Amendment(booking);

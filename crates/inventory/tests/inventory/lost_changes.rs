@@ -12,11 +12,11 @@ use crate::keeping::rebook;
 use crate::pulling::set_rules;
 use crate::revoking_legs::by_leg;
 
-fn lose_all(disaster: &mut Disaster, ops: impl IntoIterator<Item = Value>) -> Vec<(Value, Outcome)> {
+pub fn lose_all(disaster: &mut Disaster, ops: impl IntoIterator<Item = Value>) -> Vec<(Value, Outcome)> {
     ops.into_iter().map(|op| (op.clone(), disaster.lose(op))).collect()
 }
 
-fn papers(shown: &[(Value, Outcome)], has_operations: bool) -> Papers {
+pub fn papers(shown: &[(Value, Outcome)], has_operations: bool) -> Papers {
     match has_operations {
         true => certificates_with_operations(shown),
         false => certificates(shown.iter().map(|(_, outcome)| outcome)),

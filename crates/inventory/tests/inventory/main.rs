@@ -31,6 +31,7 @@ mod introducing;
 mod keeping;
 mod keys;
 mod lapsing;
+mod late_evidence;
 mod leaving;
 mod lost_changes;
 mod mending;

@@ -28,6 +28,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// The key of a confirmation doesn't come back once its hold has expired.
+    pub fn restores_no_void_confirmations(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A list can end a held replacement ahead of its original, and give a kept leg its deadline or none. One that
     /// can't have its units comes back revoked, so that its key isn't forgotten.
     pub fn restores_replacements_exactly(self) -> bool {
