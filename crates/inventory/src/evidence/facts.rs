@@ -217,6 +217,17 @@ impl History {
         all
     }
 
+    /// The legs that were shown to be gone since this time, each with a time by which they were.
+    pub fn releases(&self, made_ms: u64) -> Vec<(u64, u8)> {
+        let all = self.changes.iter().filter_map(|(time_ms, change)| match change {
+            Change::Released(legs, _) | Change::FoundCancelled(legs) | Change::FoundRevoked(legs) => {
+                Some((*time_ms, *legs))
+            }
+            _ => None,
+        });
+        all.filter(|(time_ms, _)| *time_ms >= made_ms).collect()
+    }
+
     /// Whether the booking that was made at this time with these legs has released some and gone on.
     pub fn was_cut(&self, made_ms: u64, legs: u8) -> bool {
         let leaves_some = |change: &Change| matches!(change, Change::Released(gone, _) if legs & !gone != 0);

@@ -67,6 +67,10 @@ struct Booking {
     terms: Terms,
     /// As in [`History`].
     interventions: Vec<(u64, Revocation)>,
+    /// As in [`History`].
+    releases: Vec<(u64, u8)>,
+    /// The legs that it has in the kept blocks or was made with, on any ledger.
+    legs: u8,
     /// It has given up a unit, or may have, and nothing shows how.
     is_overtaken: bool,
     /// It has released only some of its legs, which no open replacement can.
@@ -98,6 +102,13 @@ impl Booking {
     /// When these legs got their units, and whether that was in a lost block.
     fn origin(&self, legs: u8) -> (Moment, bool) {
         self.moves.last(legs).map_or((self.moment, self.title.is_lost), |last| (last.moment(), last.is_lost))
+    }
+
+    /// Whether a cancel has taken only some of its legs, and nothing shows that this was before that time.
+    fn was_cut_since(&self, time_ms: u64) -> bool {
+        let earlier = self.releases.iter().filter(|(by_ms, _)| *by_ms < time_ms).fold(0, |all, (_, legs)| all | legs);
+        let mut cancelled = self.fate.releases().filter(|(_, why)| why.is_none());
+        cancelled.any(|(legs, _)| legs & self.legs & !earlier != 0 && self.legs & !legs != 0)
     }
 
     /// Gives its kept legs what they had in the booking that it replaces, once.
@@ -201,6 +212,10 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
             Some(end) => new.fate.end = Some(end.clone()),
             // A cancel found some of its legs gone, so it had been either confirmed or cancelled.
             None if new.fate.released != 0 && new.standing().next().is_some() => new.close_replacement(ledger, time_ms),
+            // No leg is cancelled while a replacement is open.
+            None if (!new.title.is_lost || new.may_be_kept) && old.was_cut_since(time_ms) => {
+                new.fate.end = Some(End { state: BookingState::Expired, revocation: None, replaced_by: None })
+            }
             // A list can't put it before its original.
             None if new.title < old.title && new.title.is_lost => new.close_replacement(ledger, time_ms),
             None => open
@@ -308,7 +323,7 @@ fn sort_out(
     // Only a permanent booking can be amended.
     let moves = Moves::of(std::mem::take(&mut history.moves), std::mem::take(&mut history.attested), moment.0, &holds);
     history.changes.extend(moves.lost().map(|own| (own.moment().0, Change::Confirmed)));
-    let interventions = history.interventions();
+    let (interventions, releases) = (history.interventions(), history.releases(moment.0));
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
     let ((mut fate, ended_ms), replaces) =
@@ -340,6 +355,8 @@ fn sort_out(
         keeps: history.keeps,
         terms,
         interventions,
+        releases,
+        legs: legs.unwrap_or(0) & !released,
         is_overtaken: false,
         was_cut,
         may_be_kept: history.may_be_kept,

@@ -216,7 +216,7 @@ impl Market<'_> {
         Ok(Effect::Released)
     }
 
-    /// The booking has other legs too, and no partner.
+    /// The booking has other legs too, and no partner that has a unit of these.
     pub fn release_legs(&mut self, booking: &Live, legs: u8, why: Option<&Revocation>) {
         debug_assert!(booking.legs() & legs != 0 && booking.legs() & !legs != 0);
         let going = Vec::from_iter(booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).cloned());

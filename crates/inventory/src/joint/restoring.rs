@@ -76,6 +76,14 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
     }
 }
 
+/// Whether `other` has a unit of these `legs` of the booking.
+fn shares_units(booking: &Live, legs: u8, other: &Live) -> bool {
+    booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).any(|held| {
+        let mut alike = other.holds().iter().filter(|own| (own.ledger, own.pool) == (held.ledger, held.pool));
+        alike.any(|own| !own.units.intersection(&held.units).is_empty())
+    })
+}
+
 /// Whether cancelled legs, amendments and a confirmation can have made the attested booking of this bundle.
 fn may_have_become(bundle: &Bundle, numbers: &[u32], attested: &Answer) -> bool {
     let was_asked_for = |held: &Held<Var>| {
@@ -386,9 +394,11 @@ impl Market<'_> {
         // A replacement that may have ended the booking frees these legs with the rest.
         let may_be_replaced = fate.end.is_some() && self.partner(&booking).is_some();
         let release = |market: &mut Self, booking: &Live, legs, why: Option<&Revocation>| {
-            // No leg is released while a replacement is open, so that one had ended.
+            let may_spare = why.is_none() && market.book.summary.rules.restored_cancels_spare_replacements();
             match market.partner(booking) {
                 Some(original) if booking.replaces(&original) => return,
+                // It was made since an earlier recovery, or else the lists end it.
+                Some(open) if may_spare && !shares_units(booking, legs, &open) => {}
                 Some(open) => {
                     market.end_because(&open, why.map_or(BookingState::Expired, |_| BookingState::Revoked), why)
                 }

@@ -2,9 +2,11 @@
 
 use chimera_ops::BookingState::*;
 use chimera_ops::{Effect, Reason};
+use serde_json::{Value, json};
 
 use crate::disaster::*;
 use crate::harness::*;
+use crate::keeping::counted;
 use crate::lost_changes::{lose_all, papers};
 
 #[test]
@@ -23,5 +25,69 @@ fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confi
         assert_eq!(["anna", "ben"].map(|key| disaster.kept.main().state(key)), [Expired, Booked]);
         let answers = payments.map(|op| disaster.kept.send(op)).map(|outcome| (outcome.effect, outcome.reason));
         assert_eq!(answers, [(None, Some(Reason::Expired)), (Some(Effect::Confirmed), None)]);
+    }
+}
+
+fn with_berths(world: &mut World) {
+    world.stock("rail", "berth", "0-3", "hotel+rail");
+    world.send(trip("old", 1));
+}
+
+/// It keeps the room, and takes a berth for the seat.
+fn held_change() -> Value {
+    let legs = json!([{"ledger": "hotel", "keep": 0}, {"ledger": "rail", "pools": ["berth"], "units": [0]}]);
+    json!({"op": "book", "key": "new", "replaces": "old", "hold_ms": 600_000, "legs": legs})
+}
+
+fn cancel_seat(key: &str) -> Value {
+    with(amend("cancel", key, "old"), "legs", vec![1])
+}
+
+/// The cancel of the seat comes back after `change` was made.
+fn late_cancel(change: Value) -> World {
+    let mut disaster = Disaster::after(with_berths);
+    let late = lose_all(&mut disaster, [cancel_seat("shorten")]);
+    disaster.recover(&Vec::new());
+    disaster.kept.stock("rail", "couch", "0-3", "hotel+rail");
+    disaster.kept.send(change);
+    assert_eq!(disaster.kept.main().state("new"), Held);
+    disaster.recover(&papers(&late, true));
+    disaster.kept
+}
+
+#[test]
+fn a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since() {
+    let mut change = held_change();
+    change["legs"][1]["pools"] = json!(["couch"]);
+    for (op, states, units) in [("confirm", [Replaced, Booked], [1, 1]), ("cancel", [Booked, Cancelled], [1, 0])] {
+        let mut world = late_cancel(change.clone());
+        assert_eq!(["old", "new"].map(|key| world.main().state(key)), [Booked, Held]);
+        assert_eq!(counted(&mut world), [1, 1]);
+        assert_eq!(world.send(cancel_seat("again")).effect, Some(Effect::AlreadyCancelled));
+        assert_eq!(world.send(amend(op, "last", "new")).reason, None);
+        assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), (states, units));
+    }
+}
+
+#[test]
+fn a_late_cancel_frees_no_unit_that_a_standing_replacement_has() {
+    let mut change = held_change();
+    change["legs"][1] = json!({"ledger": "rail", "keep": 1});
+    let mut world = late_cancel(change);
+    assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), ([Booked, Expired], [1, 0]));
+}
+
+#[test]
+fn a_lost_cancel_of_a_leg_shows_that_an_older_replacement_had_ended() {
+    for shown in 0..2 {
+        let mut disaster = Disaster::after(|world| {
+            with_berths(world);
+            world.send(held_change());
+        });
+        disaster.lose(amend("cancel", "unseen", "new"));
+        let cancels = lose_all(&mut disaster, ["shorten", "again"].map(cancel_seat));
+        disaster.recover(&papers(&cancels[shown..=shown], true));
+        assert_eq!(["old", "new"].map(|key| disaster.kept.main().state(key)), [Booked, Expired]);
+        assert_eq!(counted(&mut disaster.kept), [1, 0]);
     }
 }

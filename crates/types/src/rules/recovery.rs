@@ -33,6 +33,12 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A restored cancel of legs may be older than the booking's open replacement, which ends only if a list says so or
+    /// it has one of their units.
+    pub fn restored_cancels_spare_replacements(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A list can end a held replacement ahead of its original, and give a kept leg its deadline or none. One that
     /// can't have its units comes back revoked, so that its key isn't forgotten.
     pub fn restores_replacements_exactly(self) -> bool {

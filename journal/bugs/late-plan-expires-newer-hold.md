@@ -1,0 +1,17 @@
+# A late recovery ended a replacement that was held since the first
+
+**Found by** a model that tested recoveries for late evidence.
+
+**How it showed.** The cancel of one leg was lost. After the recovery the customer got a held replacement of that booking. A second recovery restored the cancel, and the hold read `expired` 50 minutes before its deadline.
+
+**Cause.** No leg can be cancelled while a replacement is open, so `restore_fate` took a restored cancel for proof that the replacement had ended. Late evidence can be older than the hold, and a list has no times by which the execution could tell.
+
+**Fix.** The plan has the times, so it now draws that conclusion, unless the cancel is shown to be older than the hold. Under rules 5 the execution releases cancelled legs beside an open replacement that has none of their units.
+
+**What was rejected.** Leaving the cancel out of the plan would lose a proven change, and revoke the whole booking if a lost one had taken the leg's unit.
+
+**What remains.** The hold still ends if it has a unit of the cancelled leg, or if the late evidence revokes a leg or ends the original.
+
+**Cost.** In any recovery, a replacement that ends in this way counts among the changed bookings, and its units are no longer listed as doubtful. A list of 0.4.0 that is carried out after the upgrade may leave such a hold open until its deadline.
+
+**Test.** `a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since` in `inventory/tests/inventory/late_evidence.rs`. The two tests after it guard what had held before.
