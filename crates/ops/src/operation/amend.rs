@@ -105,10 +105,14 @@ impl Json for AmendLeg {
             given(&["pools", "units"], &["count", "any_of"]),
         ]);
         let own = Constraints::default().field("leg", json!({"minimum": 0, "maximum": LEGS.most - 1}));
+        let old = Constraints::default()
+            .field("pool", json!({}))
+            .field("units", json!({"items": {"type": "integer", "minimum": 0, "maximum": u16::MAX}}));
         let changes = [given(&["to"], &[]), given(&["waive"], &[]), given(&["mark"], &[])];
         own.field("from", json!({"maxItems": OPTION_POOLS.most}))
             .field("mark", text(MARK))
             .any_of(changes)
+            .part("LegUnits", old)
             .part("Destination", to)
     }
 
