@@ -6,61 +6,32 @@ import asyncio
 import itertools
 import json
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 from time import time as now
 from typing import Any
 
 from net import FINAL, Json, Net, Node, partition_name
+from recorder import Recorder
 
 
-class Clients:
+class Clients(Recorder):
     def __init__(self, net: Net, folder: Path, seed: int, pace: float, churn: bool) -> None:
-        self.net, self.folder, self.seed, self.pace, self.churn = net, folder, seed, pace, churn
+        super().__init__(net, folder)
+        self.seed, self.pace, self.churn = seed, pace, churn
         self.accounts = sorted(net.tokens.keys() - set(net.ledgers))
         self.sides = [(partition, ledger) for partition in net.partitions for ledger in partition.split("+")]
-        self.record, self.certified = (folder / "record.jsonl").open("w"), (folder / "certified.jsonl").open("w")
-        self.numbers, self.stopping, self.today = itertools.count(), False, 0
+        self.today = 0
         self.tasks: list[asyncio.Task[Any]] = []
-        self.idle: dict[tuple[str, int], list[Any]] = defaultdict(list)
-        self.unsure: dict[str, tuple[str, Json]] = {}  # Writes that may have taken effect, and lack a full answer.
-        self.done: deque[tuple[str, Json]] = deque(maxlen=20_000)
-        self.settled: set[str] = set()
         self.bookings: dict[str, tuple[str, str]] = {}
         self.recent: dict[tuple[str, str], deque[str]] = defaultdict(lambda: deque(maxlen=30))
         self.mine: dict[tuple[str, str], list[str]] = defaultdict(list)
         self.tokens: dict[str, str] = {}
         self.progress: dict[str, float] = defaultdict(float)  # When each lane's newest finished work was begun.
 
-    def note(self, **line: Any) -> None:
-        print(json.dumps({"t0": now(), **line}), file=self.record, flush="event" in line)
-
     def homes(self, ledger: str) -> list[str]:
         return [partition for partition, own in self.sides if own == ledger]
-
-    async def fetch(self, node: Node, who: str, path: str, op: Json | None = None) -> tuple[int, Json]:
-        """One request. `lost` means that it may have arrived."""
-        idle, body, writer = self.idle[node.name, node.starts], json.dumps(op).encode() if op else b"", None
-        try:
-            async with asyncio.timeout((op or {}).get("wait_ms", 1000) / 1000 + 2):
-                try:
-                    reader, writer = idle.pop() if idle else await asyncio.open_connection(*node.url[7:].split(":"))
-                except ConnectionRefusedError:
-                    return 0, {"status": "error", "error": {"code": "no_connection"}}
-                writer.write(
-                    f"{'POST' if op else 'GET'} {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}"
-                    f"\r\nAuthorization: Bearer {self.net.tokens[who]}\r\n\r\n".encode()
-                    + body
-                )
-                first, *rest = (await reader.readuntil(b"\r\n\r\n")).decode().lower().split("\r\n")
-                headers = dict(line.split(": ", 1) for line in rest if line)
-                out = json.loads(await reader.readexactly(int(headers["content-length"])))
-        except (OSError, asyncio.IncompleteReadError):
-            writer and writer.close()
-            return 0, {"status": "lost"}
-        writer.close() if headers.get("connection") == "close" else idle.append((reader, writer))
-        return int(first.split()[1]), out | ({"retry_after": True} if "retry-after" in headers else {})
 
     async def send(self, node: Node, who: str, op: Json, tag: str = "") -> Json:
         began, clock_ms = now(), node.clock_ms
@@ -75,11 +46,8 @@ class Clients:
                 if draft["height"] == out["height"]
                 else {}
             )
-        if "key" in op and tag != "other body" and out["status"] != "error" and op["key"] not in self.settled:
-            self.unsure[op["key"]] = who, op
-            if out.get("assurance") == "full":
-                self.settled.add(op["key"])
-                self.done.append(self.unsure.pop(op["key"]))
+        if tag != "other body":
+            self.track(who, op, out)
         for place in out["token"].split(".")[2:] if "token" in out else ():
             self.tokens[partition_name(place.split("-")[0], self.net.partitions, self.net.ledgers)] = out["token"]
         self.note(
@@ -109,13 +77,6 @@ class Clients:
                 break
             await asyncio.sleep(0.25)
         return out
-
-    def new(self, op: str, **fields: Any) -> Json:
-        return {
-            "op": op,
-            "key": f"k{next(self.numbers)}",
-            **{name.rstrip("_"): value for name, value in fields.items()},
-        }
 
     def booking(self, account: str, partition: str, leg: Callable[[str], Json], **fields: Any) -> Json:
         op = self.new("book", legs=[{"ledger": ledger, **leg(ledger)} for ledger in partition.split("+")], **fields)
@@ -150,11 +111,3 @@ class Clients:
                 raise TimeoutError(f"no answer in 90 s from {at.name} to {op}: {out}")
             await asyncio.sleep(0.2)
         return out
-
-    async def together(self, jobs: Iterable[Awaitable[Any]], width: int = 64) -> None:
-        async def worker() -> None:
-            for job in queue:
-                await job
-
-        queue = iter(jobs)
-        await asyncio.gather(*(worker() for _ in range(width)))

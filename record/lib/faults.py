@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import itertools
 import os
-import select
 import shutil
 import signal
 from collections.abc import Callable, Iterable
@@ -13,7 +12,7 @@ from random import Random
 from time import time as now
 
 from load import Load
-from net import Net, Node
+from net import Net, Node, has_ended
 
 STALL_S, HOPELESS_S = 30, 90
 SCENARIOS = [
@@ -91,7 +90,7 @@ class Faults:
         while not self.load.stopping:
             await asyncio.sleep(0.3)
             for node in self.living():
-                if not self.busy and node.pidfd is not None and select.select([node.pidfd], [], [], 0)[0]:
+                if not self.busy and node.pidfd is not None and has_ended(node.pidfd):
                     self.net.kill([node.name])
                     log = (self.net.dir / "logs" / f"{node.name}.log").read_text().splitlines()
                     self.log("died", [node.name], code=node.child and node.child.returncode, last=log[-3:])

@@ -425,7 +425,7 @@ class Lane:
         self.expect("an amendment changes only its own leg", out.get("holds") == booking.holds, booking)
 
     async def check(self) -> None:
-        """It may miss shared units that are on their way, so it is asked again until it finds those."""
+        """Its first answer must be right, unless it says that it can't tell."""
         rng, began = self.rng, now()
         who, partition = rng.choice(self.load.accounts), rng.choice(self.partitions)
         if any(self.is_shunned(who, each) for each in self.partitions):
@@ -434,15 +434,11 @@ class Lane:
         free, held = self.free_in(partition), {place: self.taken(place, who) for place in self.pools}
         for option in leg.pop("any_of"):
             read = {"op": "check", "partition": partition, "options": [leg | option]}
-            pools = [self.pools[leg["ledger"], name] for name in option["pools"]]
-            serves = self.can_serve([leg | {"any_of": [option]}], free, held)
-            for _ in range(30 if serves and any(pool.rules.get("shared") for pool in pools) else 1):
-                out = await self.load.until_final(rng, who, read)
-                is_partial = "passed_over" in out or any(self.load.was_closed(who, p, began) for p in self.partitions)
-                if (is_available := out["options"][0]["available"]) == serves or is_partial:
-                    break
-                await asyncio.sleep(1)
-            if serves:
+            out = await self.load.until_final(rng, who, read)
+            is_available = out["options"][0]["available"]
+            is_partial = "passed_over" in out and out["options"][0].get("reason") == "busy"
+            is_partial |= any(self.load.was_closed(who, p, began) for p in self.partitions)
+            if self.can_serve([leg | {"any_of": [option]}], free, held):
                 self.expect("check finds what a booking would get", is_available or is_partial, who, read, out)
             else:
                 self.expect("check offers nothing that a booking wouldn't get", not is_available, who, read, out, held)

@@ -16,7 +16,7 @@ from typing import Any
 
 from lane import Booking, Lane
 from load import Load
-from model.state import ANSWER
+from model.state import ANSWER, WAITS, has_waited
 from net import FINAL, Json
 
 LANES = 14
@@ -82,6 +82,8 @@ class Lanes(Load):
                 if "certificate" in out and "line" not in out and rng.random() < 0.1:
                     print(json.dumps({"who": who, "op": op, "out": out}), file=self.certified)
                 return out
+            if out["status"] == "pending":
+                self.expect(WAITS, has_waited(attempt, out, now() - began), node.name, who, attempt, out)
             if error := out.get("error", {}).get("code"):
                 self.expect(
                     "only the errors that may pass",

@@ -93,6 +93,12 @@ def partition_name(text: str, partitions: list[str], ledgers: list[str]) -> str:
     return "+".join(ledgers[int(n)] for n in members.split("+")) if is_opened else partitions[int(text)]
 
 
+def has_ended(pidfd: int, seconds: float | None = 0) -> bool:
+    poll = select.poll()
+    poll.register(pidfd, select.POLLIN)
+    return bool(poll.poll(seconds and seconds * 1000))
+
+
 def await_(what: str, probe: Callable[[], Any], seconds: float) -> Any:
     return need(until(probe, seconds), f"no {what} within {seconds} s")
 
@@ -226,9 +232,9 @@ class Net:
         for node in (self.nodes[name] for name in names):
             pidfd, node.pidfd = node.pidfd, None
             if pidfd is not None:
-                if not select.select([pidfd], [], [], 20)[0]:
+                if not has_ended(pidfd, 20):
                     signal.pidfd_send_signal(pidfd, signal.SIGKILL)
-                    select.select([pidfd], [], [])
+                    has_ended(pidfd, None)
                 os.close(pidfd)
             if node.child:
                 node.child.wait()

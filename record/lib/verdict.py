@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cap_lies import CAP_LIES, record_of
 from model.checker import Checker
-from model.state import AMENDED
+from model.state import AMENDED, WAITS
 from net import Json
 from sites import BINARY, need
 
@@ -123,6 +123,14 @@ LIES: list[tuple[str, Callable[[Json], bool], Callable[[Json], object]]] = [
         "a cancel that finds nothing is refused",
         is_a("cancel", "", reason="preempted", assurance="full"),
         lambda out: out.update(status="committed", effect=out.pop("reason")),
+    ),
+    (
+        WAITS,
+        lambda line: (
+            is_a("book", "repeat", status="committed")(line)
+            and line["t1"] - line["t0"] < line["op"]["wait_ms"] / 1000 - 0.5
+        ),
+        lambda out: (out.clear(), out.update(status="pending")),
     ),
     ("a refusal has a true reason", is_a("book", "blame", status="refused"), lambda out: out.update(reason="given_up")),
     (
@@ -243,7 +251,7 @@ class Tally:
             self.broken[line["check"]].append(line["evidence"])
 
 
-def judge(folder: Path, strict: bool, lies: bool) -> tuple[bool, str]:
+def judge(folder: Path, lies: bool) -> tuple[bool, str]:
     record = [json.loads(line) for line in (folder / "record.jsonl").open()]
     troubles = [line for line in record if line.get("event") in ("stall", "died", "unfinished")]
     for line in troubles:
@@ -256,15 +264,11 @@ def judge(folder: Path, strict: bool, lies: bool) -> tuple[bool, str]:
     waits = [line["seconds"] for line in record if line.get("event") == "waited"]
     checks["work goes on"], broken["work goes on"] = len(waits), troubles
     for promise, count in sorted(checks.items()):
-        examples = [
-            f"\n    {evidence!r:.2500}"
-            for evidence in broken[promise][:2]
-            if "statuses" not in evidence and (strict or "known" not in promise)
-        ]
+        examples = [f"\n    {evidence!r:.2500}" for evidence in broken[promise][:2] if "statuses" not in evidence]
         print(f"{promise:72}{count:8} checks{len(broken[promise]):6} broken", *examples, sep="")
     print("counted, not judged:", dict(checker.notes))
     need(not (missed := unnoticed_lies(record, checker) if lies else []), f"lies about {missed} went unnoticed")
-    failed = sorted(promise for promise, cases in broken.items() if cases and (strict or "known" not in promise))
+    failed = sorted(promise for promise, cases in broken.items() if cases)
     requests = sum("op" in line for line in record)
     return (
         not failed,

@@ -9,9 +9,11 @@ from model.state import (
     ANSWER,
     CODES,
     NEVER,
+    WAITS,
     Json,
     State,
     Write,
+    has_waited,
 )
 
 
@@ -29,12 +31,8 @@ class Order(State):
             )
             if line["out"].get("assurance") == "overlap":
                 self.expect("overlap is given only on request", line["op"].get("assurance") == "overlap", line)
-            if (
-                kind == "pending"
-                and "reason" not in line["out"]
-                and line["t1"] - line["t0"] < line["op"]["wait_ms"] / 1000 - 0.05
-            ):
-                self.notes["`pending` before wait_ms had passed"] += 1
+            if kind == "pending":
+                self.expect(WAITS, has_waited(line["op"], line["out"], line["t1"] - line["t0"]), line)
         for line in self.record:
             if line.get("tag") == "other body":
                 self.expect("another body has no outcome", "height" not in line["out"], line)

@@ -27,6 +27,7 @@ ANSWER = (
 )
 LIVE, NEVER, LAPSE_MS = ("booked", "held"), 2**62, 11_000
 AMENDED = "the booking that it would replace was amended"
+WAITS = "a write is pending only after wait_ms, or for a reason"
 CODES = {
     "committed": 200,
     "ok": 200,
@@ -37,6 +38,10 @@ CODES = {
     "partition_unavailable": 503,
     "behind": 503,
 }
+
+
+def has_waited(op: Json, out: Json, seconds: float) -> bool:
+    return bool("reason" in out or seconds >= op["wait_ms"] / 1000 - 0.05)
 
 
 def mask(units: Iterable[int]) -> int:
