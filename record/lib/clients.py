@@ -27,6 +27,7 @@ class Clients(Recorder):
         self.bookings: dict[str, tuple[str, str]] = {}
         self.recent: dict[tuple[str, str], deque[str]] = defaultdict(lambda: deque(maxlen=30))
         self.mine: dict[tuple[str, str], list[str]] = defaultdict(list)
+        self.overlap_required_until: dict[str, float] = defaultdict(float)
         self.tokens: dict[str, str] = {}
         self.progress: dict[str, float] = defaultdict(float)  # When each lane's newest finished work was begun.
 

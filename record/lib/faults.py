@@ -385,6 +385,7 @@ class Faults:
             await self.wait(3, 16)
         elif scenario == "require_overlap":
             await self.recover()
+            self.load.overlap_required_until[ledger] = float("inf")
             for margin in (9900, 1000):
                 op = self.load.new(
                     "set_validators", ledger=ledger, validators=[], min_margin=margin, require_overlap=margin > 1000
@@ -392,6 +393,7 @@ class Faults:
                 self.log("fault", action="require_overlap")
                 await self.load.insist(ledger, op, tag="")
                 await self.wait(1, 3)
+            self.load.overlap_required_until[ledger] = now()
         elif scenario == "replace_all":
             await self.recover()
             self.replace([name for name in self.validators() if name in self.sets[ledger][-1]])

@@ -233,6 +233,10 @@ class Lane:
             ):
                 free[place] &= await self.outside(closed, place) | {unit for b in lent for unit in b.units(place)}
 
+    def judge_overlap(self, partition: str, began: float) -> None:
+        is_required = any(self.load.overlap_required_until[ledger] > began for ledger in partition.split("+"))
+        self.expect("overlap is lacking only where it is required", is_required and "+" in partition, partition)
+
     def judge_leg(self, leg: Json, holds: list[Json]) -> None:
         got = {hold["pool"]: hold["units"] for hold in holds}
         self.expect(
@@ -297,7 +301,7 @@ class Lane:
         held = {place: self.taken(place, who, () if hold_ms else lent) | units_in(kept, place) for place in self.pools}
         sold = [leg for leg in legs if "keep" not in leg]
         if out.get("reason") == "insufficient_overlap":
-            return
+            return self.judge_overlap(partition, began)
         if bars := old and self.bars_to_replacing(old, legs, kept):
             self.expect("a mark or a minimum stay bars a replacement", out["status"] == "refused", bars)
             if out.get("reason") in bars:
@@ -438,7 +442,9 @@ class Lane:
             is_available = out["options"][0]["available"]
             is_partial = "passed_over" in out and out["options"][0].get("reason") == "busy"
             is_partial |= any(self.load.was_closed(who, p, began) for p in self.partitions)
-            if self.can_serve([leg | {"any_of": [option]}], free, held):
+            if out["options"][0].get("reason") == "insufficient_overlap":
+                self.judge_overlap(partition, began)
+            elif self.can_serve([leg | {"any_of": [option]}], free, held):
                 self.expect("check finds what a booking would get", is_available or is_partial, who, read, out)
             else:
                 self.expect("check offers nothing that a booking wouldn't get", not is_available, who, read, out, held)

@@ -36,6 +36,9 @@ class Checker(Bookings, Units, Reads):
                         ("suspend", ledger, call["who"]) for ledger in partition.split("+")
                     ]
                 self.check("unauthorized has a cause", any(self.possibly(what, *window) for what in causes), call)
+            elif code == "invalid" and op["op"] == "move" and call["out"]["error"].get("field") == "to":
+                left = [("leave", call["who"], other) for other in op["to"].split("+")]
+                self.check("a bar that is named is in force", any(self.possibly(what, *window) for what in left), call)
             elif code in ("invalid", "key_reused", "cursor_pruned", "account_full"):
                 is_unopened = op["op"] == "move" and not any(
                     w.is_committed

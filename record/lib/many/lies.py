@@ -204,7 +204,7 @@ LIES: list[tuple[str, Lie]] = [
         each(lambda line: line["listed"].clear(), lambda lines: (line for line in lines if "listed" in line)),
     ),
     (
-        "in a check: ",
+        "in a check: a shared pool is really sold out",
         each(
             lambda c: c["out"]["options"][0].update(available=False, reason="sold_out"),
             lambda lines: calls(lines, "check"),
