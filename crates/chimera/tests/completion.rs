@@ -26,6 +26,17 @@ fn strs(names: &[String]) -> Vec<&str> {
 }
 
 #[test]
+fn a_move_of_all_goes_on_after_a_first_page_with_nothing_free() {
+    let net = Net::up_empty(&[]);
+    let past = Vec::from_iter((0..1_024).map(|night| format!("past/{night:04}")));
+    import(&net, past.iter().map(|pool| format!("hotel,{pool},0-9,hotel+rail"))).ok();
+    import(&net, ["hotel,summer,0-9,hotel+rail"]).ok();
+    net.run("move --ledger hotel --from hotel+rail", &strs(&past)).ok();
+    net.run("move --ledger hotel --from hotel+rail --all", &[]).ok();
+    assert_eq!((net.free_rooms("summer", "hotel+rail"), net.free_rooms("summer", "hotel")), (0, 10));
+}
+
+#[test]
 fn withdrawn_units_stay_off_sale_however_the_file_changes() {
     let net = Net::up(&[]);
     let nights = |count: u32| (0..count).map(|night| format!("hotel,night/{night},0-9,hotel"));

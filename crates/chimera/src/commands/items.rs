@@ -10,7 +10,7 @@ use chimera_ops::*;
 use serde::{Deserialize, Serialize};
 
 use super::bulk::POOLS_PER_CHUNK_MAX;
-use super::release::{Total, ensure_none_barred, release, send_all};
+use super::release::{Total, ensure_none_barred, release, send_parts};
 use super::target::{Connection, Key, Operator, Target, part_key};
 use crate::files::{self, PUBLIC};
 
@@ -147,18 +147,20 @@ async fn move_all(connection: &Connection, route: Move, path: Option<&Path>, jso
     let mut record =
         Record { format: RECORD_FORMAT, unfinished_key: Some(key.clone()), ledger, from, to, moved: vec![] };
     let key = path.map(|path| record.begin(path)).transpose()?.unwrap_or(key);
-    let page = |page: u32| Move { key: part_key(&key, '/', page), all: true, page: Some(page), ..route.clone() };
+    let page = |page: u32| {
+        Operation::Move(Move { key: part_key(&key, '/', page), all: true, page: Some(page), ..route.clone() })
+    };
     let (mut pages, mut unsettled) = (0, false);
-    let mut result = send_moves(connection, vec![page(0)], |outcome| {
+    let mut result = send_parts(connection, [page(0)], |outcome| {
         pages = pages.max(outcome.pages.unwrap_or(0));
         unsettled |= outcome.unsettled;
-        record.moved.extend(outcome.moved);
+        record.moved.extend_from_slice(&outcome.moved);
     })
     .await;
     if let Ok(first) = result {
-        result = send_moves(connection, (1..pages).map(page).collect(), |outcome| {
+        result = send_parts(connection, (1..pages).map(page), |outcome| {
             unsettled |= outcome.unsettled;
-            record.moved.extend(outcome.moved);
+            record.moved.extend_from_slice(&outcome.moved);
         })
         .await
         .map(|later| [first, later].concat());
@@ -191,23 +193,11 @@ async fn move_back(connection: &Connection, path: &Path, key: &str, json: bool) 
         }
     }
     let mut total = Total::default();
-    let sent = send_moves(connection, moves, |outcome| total.add(&outcome));
+    let sent = send_parts(connection, moves.into_iter().map(Operation::Move), |outcome| total.add(outcome));
     let refusals =
         sent.await.with_context(|| format!("the move is unfinished; repeat the command with --key {key}"))?;
     let code = total.report(&Operation::Move(route), json)?;
     ensure_none_barred(&refusals).map(|()| code)
-}
-
-/// Returns the refusals.
-pub async fn send_moves(
-    connection: &Connection,
-    moves: Vec<Move>,
-    mut done: impl FnMut(Outcome),
-) -> Result<Vec<Outcome>> {
-    let mut refusals = Vec::new();
-    let sort =
-        |outcome: Outcome| if outcome.status == Status::Refused { refusals.push(outcome) } else { done(outcome) };
-    send_all(connection, moves.into_iter().map(Operation::Move).collect(), sort).await.map(|()| refusals)
 }
 
 #[derive(clap::Args)]

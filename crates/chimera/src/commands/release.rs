@@ -177,12 +177,11 @@ pub async fn release(
     let (mut total, mut refusals) = (Total { count, ..Total::default() }, Vec::new());
     for round in 1.. {
         let mut may_have_more = false;
-        let sent = send_all(connection, parts.clone(), |outcome| {
-            total.add(&outcome);
-            may_have_more |= is_filled(&outcome);
-            refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+        let sent = send_parts(connection, parts.clone(), |outcome| {
+            total.add(outcome);
+            may_have_more |= is_filled(outcome);
         });
-        sent.await.with_context(|| format!("it is unfinished; repeat the command with --key {key}"))?;
+        refusals.extend(sent.await.with_context(|| format!("it is unfinished; repeat the command with --key {key}"))?);
         if !may_have_more {
             break;
         }
@@ -194,6 +193,20 @@ pub async fn release(
     let code = total.report(&whole, json)?;
     check(&untouched - &total.pools).await?;
     ensure_none_barred(&refusals).map(|()| code)
+}
+
+/// Shows every outcome to `done`, since a refusal too says how many pages there are and what is unsettled. Returns the refusals.
+pub async fn send_parts(
+    connection: &Connection,
+    parts: impl IntoIterator<Item = Operation>,
+    mut done: impl FnMut(&Outcome),
+) -> Result<Vec<Outcome>> {
+    let mut refusals = Vec::new();
+    let note = |outcome: Outcome| {
+        done(&outcome);
+        refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+    };
+    send_all(connection, Vec::from_iter(parts), note).await.map(|()| refusals)
 }
 
 /// A refusal which only says that nothing was free is no failure.

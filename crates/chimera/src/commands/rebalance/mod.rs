@@ -22,10 +22,9 @@ use self::demand::{PoolDemand, Transfer, transfers};
 use self::families::{Families, Family, SINGLE_SALES_MIN, Totals, directory, is_one_sided};
 use self::modes::Modes;
 use super::bulk::POOLS_PER_CHUNK_MAX;
-use super::items::send_moves;
 use super::output::printable;
 use super::partitions;
-use super::release::ensure_none_barred;
+use super::release::{ensure_none_barred, send_parts};
 use super::target::{Connection, Target, random_key};
 use crate::interrupt::Interrupt;
 
@@ -350,16 +349,16 @@ impl Rebalancer {
     async fn send(&self, moves: Vec<Move>) -> Result<()> {
         let route = |op: &Move| (Some(op.key.clone()), (op.from.clone(), op.to.clone()));
         let destinations: BTreeMap<_, _> = moves.iter().map(route).collect();
-        let report = |outcome: Outcome| {
+        let report = |outcome: &Outcome| {
             let Some((from, to)) = destinations.get(&outcome.key) else { return };
-            for hold in outcome.holds {
-                let (pool, units) = (hold.pool, hold.units.len());
+            for hold in &outcome.holds {
+                let (pool, units) = (&hold.pool, hold.units.len());
                 match self.args.target.json {
                     true => println!("{}", json!({ "pool": pool, "units": units, "from": from, "to": to })),
-                    false => println!("Moved {units} of {} from {from} to {to}", printable(&pool)),
+                    false => println!("Moved {units} of {} from {from} to {to}", printable(pool)),
                 }
             }
         };
-        ensure_none_barred(&send_moves(&self.connection, moves, report).await?)
+        ensure_none_barred(&send_parts(&self.connection, moves.into_iter().map(Operation::Move), report).await?)
     }
 }
