@@ -1,5 +1,7 @@
 //! Combinations that nobody has set up, on a network whose genesis has only base chains.
 
+#[path = "openings/checks.rs"]
+mod checks;
 mod common;
 #[path = "openings/outcomes.rs"]
 mod outcomes;
@@ -154,66 +156,17 @@ fn any_ledgers_are_booked_together_with_no_set_up() {
 }
 
 #[test]
-#[ignore = "it waits for a minute"]
 fn a_gateway_stops_following_a_partition_that_never_opened() {
     let net = up("1");
-    let allow = |key: &str, partners: &[&str]| {
-        operate(&net, "rail", json!({"op": "allow_partners", "key": key, "ledger": "rail", "partners": partners}))
-    };
     let is_followed = || net.run("status --json --url", &[&net.manifest().gateways[0].url]).out.contains("bus+rail");
-    allow("none", &[]);
-    assert_eq!(ask(&net, 0, bundle("early", "bus+rail"))["status"], "error");
+    operate(&net, "rail", json!({"op": "leave_partner", "key": "none", "ledger": "rail", "partner": "bus"}));
+    let early = json!({"op": "cancel", "key": "c", "partition": "bus+rail", "booking": "b"});
+    assert_eq!(ask(&net, 0, early)["status"], "error");
     assert!(is_followed());
     std::thread::sleep(std::time::Duration::from_secs(60));
     eventually("its end", || (!is_followed()).then_some(()));
-    allow("bus", &["bus"]);
+    operate(&net, "rail", json!({"op": "allow_partners", "key": "bus", "ledger": "rail", "partners": ["bus"]}));
     book(&net, "early", "bus+rail");
-}
-
-#[test]
-fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
-    let net = up("2");
-    let rival = net.manifest().other_gateways[0].clone();
-    let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+rail"));
-    operate(
-        &net,
-        "air",
-        json!({"op": "limit_account", "key": "l", "ledger": "air", "account": "marketplace", "max_units": 7}),
-    );
-    operate(
-        &net,
-        "air",
-        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
-    );
-    book(&net, "own", "air");
-    for partition in ["air+rail", "air+bus", "air+hotel"] {
-        let read = operate(
-            &net,
-            "air",
-            json!({"op": "read_account", "partition": partition, "ledger": "air", "account": "marketplace"}),
-        );
-        assert_eq!((&read["account"]["units"], &read["account"]["max_units"]), (&json!(0), &json!(7)), "{read}");
-    }
-    net.run("account show marketplace --ledger air", &[]).ok();
-    let validator = GatewayEntry { url: net.manifest().validators[0].url.clone(), ..rival };
-    let own = json!({"op": "read_booking", "partition": "air+rail", "booking": "theirs"});
-    let read = send(&net, &validator, &net.manifest().token, own);
-    assert!(read["booking"]["state"] == "unknown" && read["height"].as_u64() >= booked["height"].as_u64(), "{read}");
-    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "air+rail", "ledger": "air", "pool": "seats"}));
-    assert_eq!(read["booked"], booked["holds"][0]["units"], "{read}");
-    assert!(read["height"].as_u64() >= booked["height"].as_u64());
-    assert_eq!(state(&net, 0, "theirs", "air+rail"), "unknown");
-
-    for (partition, units) in [("bus+hotel", "100-101"), ("air+hotel", "102-104")] {
-        let stock = json!({"op": "stock", "key": units, "ledger": "hotel", "partition": partition, "pool": "seats", "units": units});
-        operate(&net, "hotel", stock);
-        operate(&net, "hotel", json!({"op": "feed", "ledger": "hotel", "partition": partition}));
-    }
-    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "bus+hotel", "ledger": "hotel", "pool": "seats"}));
-    assert_eq!(read["free"], json!([100, 101]), "{read}");
-    let found = ask(&net, 0, json!({"op": "search", "partition": "hotel+rail", "ledger": "hotel", "prefix": "s"}));
-    assert_eq!(found["pools"][0]["elsewhere"], json!({"air+hotel": 3, "bus+hotel": 2, "hotel": 100}));
-    assert!(!has_opened(&net, "hotel+rail"));
 }
 
 #[test]
@@ -295,181 +248,6 @@ fn validators_that_are_killed_return_without_a_new_partitions_folder_or_with_no_
         net.control().ask(Request::Start(other.into())).unwrap();
         eventually("the other's return", || (net.run("status --stop a", &[]).code == 0).then_some(()));
     }
-}
-
-/// The partitions and keys of a feed of all partitions from `cursor` on, and where it ends.
-fn whole_feed(ask: impl Fn(Value) -> Value, mut request: Value) -> (Vec<String>, Value) {
-    let mut all = Vec::new();
-    loop {
-        let mut page = ask(request.clone());
-        let changes = page["changes"].as_array().unwrap_or_else(|| panic!("{page}"));
-        assert!(changes.len() <= 2 && page["passed_over"].is_null(), "{page}");
-        all.extend(changes.iter().map(|one| format!("{} {}", one["partition"], one["booking"]).replace('"', "")));
-        request["cursor"] = page["next"].take();
-        if page["more"] == false {
-            all.sort();
-            return (all, request["cursor"].take());
-        }
-    }
-}
-
-#[test]
-fn a_party_finds_its_bookings_and_follows_them_without_naming_a_partition() {
-    let net = up("1");
-    let find = |key: &str| ask(&net, 1, json!({"op": "read_booking", "booking": key}));
-    assert_eq!((&find("a")["booking"]["state"], &find("a")["bookings"]), (&json!("unknown"), &json!([])));
-    let now = ask(&net, 0, json!({"op": "feed", "cursor": "now"}))["next"].take();
-    let followed = std::thread::scope(|scope| {
-        let follower =
-            scope.spawn(|| ask(&net, 1, json!({"op": "feed", "cursor": now, "follow": true, "wait_ms": 60_000})));
-        book(&net, "a", "air+rail");
-        follower.join().unwrap()
-    });
-    assert_eq!(followed["changes"][0]["partition"], "air+rail", "{followed}");
-    for (key, partition) in [("b", "air+rail"), ("c", "air+rail"), ("d", "bus"), ("e", "bus+hotel+rail")] {
-        book(&net, key, partition);
-        assert_eq!(find(key)["partition"], partition);
-    }
-    net.run("cancel a", &[]).ok();
-    book(&net, "a", "hotel");
-    let both = find("a");
-    assert_eq!((&both["partition"], &both["bookings"][1]["state"]), (&json!("hotel"), &json!("cancelled")), "{both}");
-    assert!(net.run("booking a", &[]).ok().out.contains("cancelled in air+rail"));
-    assert!(net.run("cancel a", &[]).err.contains("give --partition"));
-
-    let (all, end) = whole_feed(|page| ask(&net, 1, page), json!({"op": "feed", "limit": 2}));
-    assert_eq!(all, ["air+rail a", "air+rail a", "air+rail b", "air+rail c", "bus d", "bus+hotel+rail e", "hotel a"]);
-    book(&net, "f", "air+bus");
-    assert_eq!(whole_feed(|page| ask(&net, 0, page), json!({"op": "feed", "cursor": end})).0, ["air+bus f"]);
-    // Only bus opens this one.
-    let stock =
-        json!({"op": "stock", "key": "t", "ledger": "bus", "partition": "bus+hotel", "pool": "x", "units": "0"});
-    operate(&net, "bus", stock);
-    let (own, cursor) =
-        whole_feed(|page| operate(&net, "bus", page), json!({"op": "feed", "ledger": "bus", "limit": 1}));
-    assert_eq!(own, ["air+bus f", "bus d", "bus+hotel+rail e"]);
-    assert_eq!(ask(&net, 0, json!({"op": "feed", "cursor": cursor}))["error"]["field"], "cursor");
-
-    // A dark ledger hides only its own partitions, and nobody is told that they have nothing.
-    net.run("validators set --ledger bus e=9", &[]).ok();
-    net.control().ask(Request::Kill("e".into())).unwrap();
-    let found = ask(&net, 1, json!({"op": "read_booking", "booking": "b"}));
-    assert!(found["booking"]["state"] == "booked" && found["passed_over"][0] == "bus", "{found}");
-    assert!(net.run("booking d --timeout 1", &[]).err.contains("partition unavailable"));
-}
-
-#[test]
-fn check_judges_each_option_as_a_booking_is_judged() {
-    let net = up("2");
-    let mut keys = 0..;
-    let mut order = |mut op: Value| {
-        (op["key"], op["ledger"]) = (json!(format!("k{:?}", keys.next())), json!("hotel"));
-        operate(&net, "hotel", op);
-    };
-    let pools = [
-        ("mon", "0-1", "hotel", json!({"shared": true})),
-        ("tue", "2-3", "air+hotel", json!({"shared": true})),
-        ("here", "0", "hotel+rail", json!({})),
-        ("there", "0", "hotel", json!({})),
-        ("closed", "0", "hotel", json!({"shared": true})),
-        ("retired", "0", "hotel", json!({"shared": true})),
-        ("weekly", "0", "hotel", json!({"shared": true, "min_pools": 2})),
-        ("past", "0", "hotel", json!({"shared": true, "sell_until_ms": 1})),
-        ("brief", "0", "hotel", json!({"shared": true, "max_hold_ms": 1_000})),
-        ("capped", "0-9", "hotel", json!({"shared": true, "max_per_account": 2})),
-    ];
-    for (pool, units, partition, rules) in pools {
-        order(json!({"op": "stock", "partition": partition, "pool": pool, "units": units}));
-        order(json!({"op": "set_rules", "pools": [pool], "rules": rules}));
-    }
-    order(json!({"op": "close", "pools": ["closed"]}));
-    order(json!({"op": "retire", "pools": ["retired"]}));
-    let own = json!({"op": "book", "key": "own", "legs": [{"ledger": "hotel", "pools": ["capped"], "count": 1}]});
-    let account = ask(&net, 0, own)["certificate"]["author"]["account"].take();
-    order(json!({"op": "limit_account", "account": account, "max_units": 10}));
-
-    let cases = [
-        (json!({"pools": ["mon", "tue"], "count": 1, "same_units": true}), json!("sold_out")),
-        (json!({"pools": ["mon"], "count": 3}), json!("sold_out")),
-        (json!({"pools": ["tue"], "units": [1]}), json!("unit_unavailable")),
-        (json!({"pools": ["there"], "count": 1}), json!("unknown_pool")),
-        (json!({"pools": ["nowhere"], "count": 1}), json!("unknown_pool")),
-        (json!({"pools": ["retired"], "count": 1}), json!("unknown_pool")),
-        (json!({"pools": ["closed"], "count": 1}), json!("sold_out")),
-        (json!({"pools": ["weekly"], "count": 1}), json!("min_pools")),
-        (json!({"pools": ["past"], "count": 1}), json!("sell_until_ms")),
-        (json!({"pools": ["brief"], "count": 1}), json!("max_hold_ms")),
-        (json!({"pools": ["capped"], "count": 2}), json!("max_per_account")),
-        (json!({"pools": ["seats"], "count": 11}), json!("account_limit")),
-        (json!({"pools": ["capped"], "count": 1}), Value::Null),
-        (json!({"pools": ["here"], "count": 1}), Value::Null),
-        (json!({"pools": ["mon", "tue"], "count": 2}), Value::Null),
-    ]
-    .map(|(mut option, reason)| {
-        option["ledger"] = "hotel".into();
-        (option, reason)
-    });
-    let filler =
-        (0..).map(|nth| json!({"ledger": "rail", "pools": [format!("a{nth}"), format!("b{nth}")], "count": 1}));
-    let options = Vec::from_iter(cases.iter().map(|(option, _)| option.clone()).chain(filler).take(1_024));
-    let check = json!({"op": "check", "partition": "hotel+rail", "hold_ms": 600_000, "options": options});
-    let answer = ask(&net, 0, check.clone());
-    assert_eq!(
-        (&answer["options"][14]["free"], &answer["options"][1_023]["reason"]),
-        (&json!(2), &json!("unknown_pool")),
-        "{answer}"
-    );
-    for (at, (option, reason)) in cases.into_iter().enumerate() {
-        let legs = json!([option, {"ledger": "rail", "pools": ["seats"], "count": 1}]);
-        let booked = ask(&net, 0, json!({"op": "book", "key": at.to_string(), "hold_ms": 600_000, "legs": legs}));
-        let judged = &answer["options"][at];
-        assert_eq!((&judged["reason"], &booked["reason"]), (&reason, &reason), "{option}");
-        assert_eq!(judged["available"], booked["status"] == "committed", "{option}: {booked}");
-    }
-    // A rival takes the last unit in a partition that this account has never used.
-    order(json!({"op": "stock", "partition": "hotel", "pool": "last", "units": "0"}));
-    order(json!({"op": "set_rules", "pools": ["last"], "rules": {"shared": true}}));
-    let (rival, mut theirs) = (net.manifest().other_gateways[0].clone(), bundle("theirs", "bus+hotel"));
-    theirs["legs"][1]["pools"] = json!(["last"]);
-    let mut last = json!({"op": "check", "options": [theirs["legs"][1]]});
-    let token = send(&net, &rival, rival.token.as_ref().unwrap(), theirs)["token"].take();
-    for after in [json!([]), json!([token])] {
-        last["after"] = after;
-        let sure = ask(&net, 0, last.clone());
-        assert!(sure["options"][0]["reason"] == "sold_out" && sure["passed_over"].is_null(), "{sure}");
-    }
-
-    let listed = net.run("available hotel:there or hotel:mon hotel:tue bus:seats", &[]).ok().out;
-    assert_eq!(
-        Vec::from_iter(listed.lines().skip(1).map(|line| line.ends_with("yes"))),
-        [true, false, true],
-        "{listed}"
-    );
-    operate(
-        &net,
-        "rail",
-        json!({"op": "suspend_account", "key": "x", "ledger": "rail", "account": account, "suspended": true}),
-    );
-    assert_eq!(ask(&net, 0, check)["options"][0]["reason"], "account_suspended");
-}
-
-#[test]
-fn a_check_finds_a_unit_that_a_rival_has_freed_all_along_its_way_home() {
-    let net = up("2");
-    let rival = net.manifest().other_gateways[0].clone();
-    let of_rival =
-        |request| assert_eq!(send(&net, &rival, rival.token.as_ref().unwrap(), request)["status"], "committed");
-    let (seat, mut theirs) = (json!({"ledger": "hotel", "pools": ["seats"], "units": [7]}), bundle("b", "bus+hotel"));
-    theirs["legs"][1] = seat.clone();
-    let check = || ask(&net, 0, json!({"op": "check", "options": [seat]}))["options"][0].take();
-    of_rival(theirs);
-    assert_eq!(check()["reason"], "unit_unavailable");
-    of_rival(json!({"op": "cancel", "key": "c", "partition": "bus+hotel", "booking": "b"}));
-    eventually("the seat's return", || {
-        let home = ask(&net, 0, json!({"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": "seats"}));
-        assert_eq!(check(), json!({"available": true, "free": 1}));
-        home["free"].as_array().unwrap().contains(&json!(7)).then_some(())
-    });
 }
 
 #[test]
@@ -584,45 +362,6 @@ fn a_partition_that_only_one_ledger_has_opened_is_no_cause_for_a_warning() {
 }
 
 #[test]
-fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_between_its_pages() {
-    let net = up("1");
-    let names = ["a/may", "b/may", "c/may", "d/may", "e/may"];
-    for pool in names {
-        operate(
-            &net,
-            "air",
-            json!({"op": "stock", "key": pool, "ledger": "air", "partition": "air", "pool": pool, "units": "0"}),
-        );
-    }
-    operate(
-        &net,
-        "air",
-        json!({"op": "set_rules", "key": "m", "ledger": "air", "pools": names, "rules": {"shared": true}}),
-    );
-    let pull = |pool: &str, partition| {
-        let mut request = bundle(pool, partition);
-        request["legs"][0]["pools"] = json!([pool]);
-        assert_eq!(ask(&net, 0, request)["status"], "committed");
-    };
-    pull("c/may", "air+rail");
-    for (partition, late) in [("air+rail", "e/may"), ("air+bus", "d/may")] {
-        let mut search = json!({"op": "search", "partition": partition, "ledger": "air", "prefix": "", "containing": "may", "limit": 2});
-        let mut found = Vec::new();
-        while found.is_empty() || !search["cursor"].is_null() {
-            let mut page = ask(&net, 0, search.clone());
-            if found.is_empty() {
-                pull(late, partition);
-            }
-            found.append(page["pools"].as_array_mut().unwrap());
-            search["cursor"] = page["next"].take();
-        }
-        found.sort_by_key(|one| one["pool"].to_string());
-        assert_eq!(Vec::from_iter(found.iter().map(|one| one["pool"].clone())), names);
-        assert!(found.iter().any(|one| one["pool"] == late && one["booked"] == 1), "{found:?}");
-    }
-}
-
-#[test]
 fn a_move_out_of_an_opened_partition_is_answered_once_it_has_arrived() {
     let net = up("1");
     for (from, to) in [("air", "air+bus"), ("air+bus", "air+rail"), ("air+rail", "air")] {
@@ -632,65 +371,6 @@ fn a_move_out_of_an_opened_partition_is_answered_once_it_has_arrived() {
             json!({"op": "move", "key": to, "ledger": "air", "from": from, "to": to, "pools": ["seats"], "units": [7]}),
         );
     }
-}
-
-#[test]
-fn a_check_offers_nothing_beyond_a_cap_while_a_partner_is_dark_or_the_gateway_starts() {
-    let net = up_with(APART, "1");
-    let rules = json!({"shared": true, "max_per_account": 1});
-    operate(&net, "air", json!({"op": "set_rules", "key": "cap", "ledger": "air", "pools": ["seats"], "rules": rules}));
-    let mut hold = bundle("held", "air+bus");
-    hold["hold_ms"] = 600_000.into();
-    assert_eq!(ask(&net, 0, hold)["status"], "committed");
-    let check = json!({"op": "check", "options": [{"ledger": "air", "pools": ["seats"], "count": 1}]});
-    let (reason, gateway) =
-        (|| ask(&net, 0, check.clone())["options"][0]["reason"].take(), net.manifest().gateways[0].name.clone());
-    net.control().ask(Request::Kill("b".into())).unwrap();
-    assert_eq!(reason(), "max_per_account");
-
-    // The airline's only validator returns with its base chain alone.
-    let pid = net.validator("a").pid;
-    net.control().ask(Request::Kill(gateway.clone())).unwrap();
-    signal(pid, rustix::process::Signal::TERM);
-    eventually("its end", || is_gone(pid).then_some(()));
-    net.control().ask(Request::Kill("a".into())).unwrap();
-    for name in ["a".into(), gateway] {
-        std::fs::remove_dir_all(net.path("net/data").join(&name).join("air+bus.store")).unwrap();
-        net.control().ask(Request::Start(name)).unwrap();
-    }
-    assert_eq!(reason(), "busy");
-}
-
-#[test]
-fn check_counts_what_another_member_bars_and_units_that_are_no_longer_shared() {
-    let net = up_with(APART, "2");
-    let reason = |partition: &str, pool: &str| {
-        let option = json!({"ledger": "hotel", "pools": [pool], "count": 1});
-        let check = json!({"op": "check", "partition": partition, "options": [option]});
-        let verdict = || ask(&net, 0, check.clone())["options"][0].take();
-        eventually("a verdict", || Some(verdict()).filter(|one| one.is_object() && one["reason"] != "busy"))["reason"]
-            .take()
-    };
-    assert_eq!(reason("air+hotel", "seats"), Value::Null);
-    operate(&net, "air", json!({"op": "leave_partner", "key": "l", "ledger": "air", "partner": "hotel"}));
-    assert_eq!(reason("air+hotel", "seats"), "not_allowed");
-    assert!(!has_opened(&net, "air+hotel"));
-
-    book(&net, "first", "hotel+rail");
-    operate(
-        &net,
-        "rail",
-        json!({"op": "limit_account", "key": "l", "ledger": "rail", "account": "marketplace", "max_units": 1}),
-    );
-    assert_eq!(reason("hotel+rail", "seats"), "account_limit");
-
-    let rival = net.manifest().other_gateways[0].clone();
-    let as_rival =
-        |request| assert_eq!(send(&net, &rival, rival.token.as_ref().unwrap(), request)["status"], "committed");
-    as_rival(bundle("pulled", "bus+hotel"));
-    operate(&net, "hotel", json!({"op": "set_rules", "key": "u", "ledger": "hotel", "pools": ["seats"], "rules": {}}));
-    as_rival(json!({"op": "cancel", "key": "c", "partition": "bus+hotel", "booking": "pulled"}));
-    assert_eq!(reason("bus+hotel", "seats"), Value::Null);
 }
 
 fn stock_suites(net: &Net, units: &str, partition: &str) {

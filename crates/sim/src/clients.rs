@@ -134,7 +134,7 @@ impl World {
         let concerned = ledgers.clone().filter(|&ledger| order.author.operator().is_none_or(|own| own == ledger));
         let admitted = |identity| concerned.clone().all(|ledger| self.rules.admits(ledger, &order.author, &identity));
         let is_known = concerned.clone().all(|ledger| self.is_introduced(&order.author, ledger, order.partition));
-        // Joint business waits for every side, and no operator can open its partner's.
+        // A gateway turns an operator's joint business away as `invalid` until every side has opened, so none is owed.
         let has_sides = order.author.operator().is_none()
             || order.owner().is_some()
             || ledgers.clone().all(|ledger| self.openings.has(ledger, order.partition));

@@ -110,3 +110,172 @@ fn a_feed_takes_no_cursor_of_another_opening_of_its_partition() {
     assert_eq!([next.as_str(), Some(of_0_4_0)].map(|cursor| page(cursor)["next"] == next), [true; 2]);
     assert_eq!(page(Some(&format!("{of_0_4_0}.0.0.0.0.2")))["error"]["code"], "cursor_pruned");
 }
+
+#[test]
+fn an_account_reads_what_others_have_in_a_partition_that_it_has_never_used() {
+    let net = up("2");
+    let rival = net.manifest().other_gateways[0].clone();
+    let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+rail"));
+    operate(
+        &net,
+        "air",
+        json!({"op": "limit_account", "key": "l", "ledger": "air", "account": "marketplace", "max_units": 7}),
+    );
+    operate(
+        &net,
+        "air",
+        json!({"op": "stock", "key": "x", "ledger": "air", "partition": "air+bus", "pool": "x", "units": "0"}),
+    );
+    book(&net, "own", "air");
+    for partition in ["air+rail", "air+bus", "air+hotel"] {
+        let read = operate(
+            &net,
+            "air",
+            json!({"op": "read_account", "partition": partition, "ledger": "air", "account": "marketplace"}),
+        );
+        assert_eq!((&read["account"]["units"], &read["account"]["max_units"]), (&json!(0), &json!(7)), "{read}");
+    }
+    net.run("account show marketplace --ledger air", &[]).ok();
+    let validator = GatewayEntry { url: net.manifest().validators[0].url.clone(), ..rival };
+    let own = json!({"op": "read_booking", "partition": "air+rail", "booking": "theirs"});
+    let read = send(&net, &validator, &net.manifest().token, own);
+    assert!(read["booking"]["state"] == "unknown" && read["height"].as_u64() >= booked["height"].as_u64(), "{read}");
+    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "air+rail", "ledger": "air", "pool": "seats"}));
+    assert_eq!(read["booked"], booked["holds"][0]["units"], "{read}");
+    assert!(read["height"].as_u64() >= booked["height"].as_u64());
+    assert_eq!(state(&net, 0, "theirs", "air+rail"), "unknown");
+
+    for (partition, units) in [("bus+hotel", "100-101"), ("air+hotel", "102-104")] {
+        let stock = json!({"op": "stock", "key": units, "ledger": "hotel", "partition": partition, "pool": "seats", "units": units});
+        operate(&net, "hotel", stock);
+        operate(&net, "hotel", json!({"op": "feed", "ledger": "hotel", "partition": partition}));
+    }
+    let read = ask(&net, 0, json!({"op": "read_pool", "partition": "bus+hotel", "ledger": "hotel", "pool": "seats"}));
+    assert_eq!(read["free"], json!([100, 101]), "{read}");
+    let found = ask(&net, 0, json!({"op": "search", "partition": "hotel+rail", "ledger": "hotel", "prefix": "s"}));
+    assert_eq!(found["pools"][0]["elsewhere"], json!({"air+hotel": 3, "bus+hotel": 2, "hotel": 100}));
+    assert!(!has_opened(&net, "hotel+rail"));
+}
+
+/// The partitions and keys of a feed of all partitions from `cursor` on, and where it ends.
+fn whole_feed(ask: impl Fn(Value) -> Value, mut request: Value) -> (Vec<String>, Value) {
+    let mut all = Vec::new();
+    loop {
+        let mut page = ask(request.clone());
+        let changes = page["changes"].as_array().unwrap_or_else(|| panic!("{page}"));
+        assert!(changes.len() <= 2 && page["passed_over"].is_null(), "{page}");
+        all.extend(changes.iter().map(|one| format!("{} {}", one["partition"], one["booking"]).replace('"', "")));
+        request["cursor"] = page["next"].take();
+        if page["more"] == false {
+            all.sort();
+            return (all, request["cursor"].take());
+        }
+    }
+}
+
+#[test]
+fn a_party_finds_its_bookings_and_follows_them_without_naming_a_partition() {
+    let net = up("1");
+    let find = |key: &str| ask(&net, 1, json!({"op": "read_booking", "booking": key}));
+    assert_eq!((&find("a")["booking"]["state"], &find("a")["bookings"]), (&json!("unknown"), &json!([])));
+    let now = ask(&net, 0, json!({"op": "feed", "cursor": "now"}))["next"].take();
+    let followed = std::thread::scope(|scope| {
+        let follower =
+            scope.spawn(|| ask(&net, 1, json!({"op": "feed", "cursor": now, "follow": true, "wait_ms": 60_000})));
+        book(&net, "a", "air+rail");
+        follower.join().unwrap()
+    });
+    assert_eq!(followed["changes"][0]["partition"], "air+rail", "{followed}");
+    for (key, partition) in [("b", "air+rail"), ("c", "air+rail"), ("d", "bus"), ("e", "bus+hotel+rail")] {
+        book(&net, key, partition);
+        assert_eq!(find(key)["partition"], partition);
+    }
+    net.run("cancel a", &[]).ok();
+    book(&net, "a", "hotel");
+    let both = find("a");
+    assert_eq!((&both["partition"], &both["bookings"][1]["state"]), (&json!("hotel"), &json!("cancelled")), "{both}");
+    assert!(net.run("booking a", &[]).ok().out.contains("cancelled in air+rail"));
+    assert!(net.run("cancel a", &[]).err.contains("give --partition"));
+
+    let (all, end) = whole_feed(|page| ask(&net, 1, page), json!({"op": "feed", "limit": 2}));
+    assert_eq!(all, ["air+rail a", "air+rail a", "air+rail b", "air+rail c", "bus d", "bus+hotel+rail e", "hotel a"]);
+    book(&net, "f", "air+bus");
+    assert_eq!(whole_feed(|page| ask(&net, 0, page), json!({"op": "feed", "cursor": end})).0, ["air+bus f"]);
+    // Only bus opens this one.
+    let stock =
+        json!({"op": "stock", "key": "t", "ledger": "bus", "partition": "bus+hotel", "pool": "x", "units": "0"});
+    operate(&net, "bus", stock);
+    let (own, cursor) =
+        whole_feed(|page| operate(&net, "bus", page), json!({"op": "feed", "ledger": "bus", "limit": 1}));
+    assert_eq!(own, ["air+bus f", "bus d", "bus+hotel+rail e"]);
+    assert_eq!(ask(&net, 0, json!({"op": "feed", "cursor": cursor}))["error"]["field"], "cursor");
+
+    // A dark ledger hides only its own partitions, and nobody is told that they have nothing.
+    net.run("validators set --ledger bus e=9", &[]).ok();
+    net.control().ask(Request::Kill("e".into())).unwrap();
+    let found = ask(&net, 1, json!({"op": "read_booking", "booking": "b"}));
+    assert!(found["booking"]["state"] == "booked" && found["passed_over"][0] == "bus", "{found}");
+    assert!(net.run("booking d --timeout 1", &[]).err.contains("partition unavailable"));
+}
+
+#[test]
+fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_between_its_pages() {
+    let net = up("1");
+    let names = ["a/may", "b/may", "c/may", "d/may", "e/may"];
+    for pool in names {
+        operate(
+            &net,
+            "air",
+            json!({"op": "stock", "key": pool, "ledger": "air", "partition": "air", "pool": pool, "units": "0"}),
+        );
+    }
+    operate(
+        &net,
+        "air",
+        json!({"op": "set_rules", "key": "m", "ledger": "air", "pools": names, "rules": {"shared": true}}),
+    );
+    let pull = |pool: &str, partition| {
+        let mut request = bundle(pool, partition);
+        request["legs"][0]["pools"] = json!([pool]);
+        assert_eq!(ask(&net, 0, request)["status"], "committed");
+    };
+    pull("c/may", "air+rail");
+    for (partition, late) in [("air+rail", "e/may"), ("air+bus", "d/may")] {
+        let mut search = json!({"op": "search", "partition": partition, "ledger": "air", "prefix": "", "containing": "may", "limit": 2});
+        let mut found = Vec::new();
+        while found.is_empty() || !search["cursor"].is_null() {
+            let mut page = ask(&net, 0, search.clone());
+            if found.is_empty() {
+                pull(late, partition);
+            }
+            found.append(page["pools"].as_array_mut().unwrap());
+            search["cursor"] = page["next"].take();
+        }
+        found.sort_by_key(|one| one["pool"].to_string());
+        assert_eq!(Vec::from_iter(found.iter().map(|one| one["pool"].clone())), names);
+        assert!(found.iter().any(|one| one["pool"] == late && one["booked"] == 1), "{found:?}");
+    }
+}
+
+#[test]
+fn a_read_of_all_partitions_names_one_whose_ledger_has_removed_the_account() {
+    let net = up("2");
+    let rival = net.manifest().other_gateways[0].clone();
+    let as_rival = |request: Value| post_to(&rival.url, rival.token.as_ref().unwrap(), &request).unwrap();
+    let booked = send(&net, &rival, rival.token.as_ref().unwrap(), bundle("trip", "air+rail"));
+    let account = &booked["certificate"]["author"]["account"];
+    let removal = json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": account, "identities": []});
+    operate(&net, "rail", removal);
+    let is_named =
+        |answer: &Value| answer["passed_over"].as_array().is_some_and(|all| all.contains(&json!("air+rail")));
+    for request in [json!({"op": "feed"}), json!({"op": "read_booking", "booking": "trip"})] {
+        eventually("the partition's name", || {
+            let answer = as_rival(request.clone());
+            assert!(
+                is_named(&answer) || answer.to_string().contains("booked") || answer["status"] == "error",
+                "{answer}"
+            );
+            is_named(&answer).then_some(())
+        });
+    }
+}

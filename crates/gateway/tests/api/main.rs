@@ -2,6 +2,7 @@
 
 mod access;
 mod admissions;
+mod capped_pulls;
 mod cluster;
 mod floods;
 mod hearsay;
