@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Tests.** The first two in `inventory/tests/inventory/retired_evidence.rs`.
+`leaked_keys_and_one_faulty_validator_can_make_the_very_certificate_that_a_retired_set_has_made` in `indistinct.rs` makes the same bytes for a sale that took place and for one that never did.

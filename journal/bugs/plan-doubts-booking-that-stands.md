@@ -8,3 +8,4 @@
 The second planner could know, but signers must reach the same lists from their own disks, and need not have the partner's recovery block. Evidence of the change removes the doubt for both.
 
 **Test.** `a_plan_names_no_booking_that_stands_once_the_partner_has_kept_its_change` in `inventory/tests/inventory/uneven_losses.rs`, which is expected to fail.
+`the_first_planner_cannot_see_whether_its_partner_will_keep_the_last_blocks` in `indistinct.rs` gives the hotel the same chains and the same papers twice. The booking stands in one history, and is revoked in the other.

@@ -7,3 +7,4 @@
 Any proof is enough to avoid it: a gateway's disk, an archive, a partner or a client's history of the sets.
 
 **Test.** `whoever_has_a_handover_that_nobody_showed_can_follow_the_recovery` in `inventory/tests/inventory/retired_evidence.rs`, which is expected to fail.
+`a_recovery_that_has_missed_a_handover_is_the_very_handover_that_leaked_keys_can_sign` in `indistinct.rs` shows a follower the same two handovers, byte for byte, in a history where it must follow the second and in one where it must not.

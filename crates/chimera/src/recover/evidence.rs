@@ -253,6 +253,12 @@ impl Edges {
             }
             reports.push((source, remarks, places));
         }
+        for (&partition, &edge) in &self.parts {
+            let Some(mut own) = all.remove(&partition) else { continue };
+            let guessed = runner
+                .on(partition, move |replica, _| replica.app_mut().guess_operations(edge, &mut own).map(|()| own));
+            all.insert(partition, guessed?.context(GONE)?);
+        }
         let ((facts, appraisals), mut words) = (self.examine(runner, &mut all)?, Vec::new());
         for (source, mut remarks, places) in reports {
             remarks.extend(

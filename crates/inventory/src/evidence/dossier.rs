@@ -54,6 +54,9 @@ pub struct Dossier {
     /// A leaf has only digests of its pools and of its operation. These may be what was hashed.
     pub(super) pools: BTreeSet<String>,
     pub(super) operations: Vec<Body>,
+    /// The digests of operations that name a traveler, and so aren't worth guessing.
+    #[borsh(skip)]
+    pub(super) salted: BTreeSet<Hash>,
 }
 
 impl Dossier {
@@ -93,6 +96,7 @@ impl Dossier {
         claimed_leaf(network, outcome, &exhibit.header)?.write(&mut bytes);
         exhibit.leaves.push(PlacedLeaf { bytes, position: certificate.position, path: certificate.path.clone() });
         self.pools.extend(outcome.holds.iter().map(|hold| hold.pool.clone()));
+        self.salted.extend(certificate.salt.map(|_| certificate.operation));
         Ok(())
     }
 

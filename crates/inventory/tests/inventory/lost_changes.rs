@@ -23,7 +23,7 @@ pub fn papers(shown: &[(Value, Outcome)], has_operations: bool) -> Papers {
     }
 }
 
-fn assert_as_before(Disaster { lost, kept }: &mut Disaster, keys: &[&str]) {
+pub fn assert_as_before(Disaster { lost, kept }: &mut Disaster, keys: &[&str]) {
     for key in keys {
         assert_eq!(kept.main().app.read_booking(ACCOUNT, key), lost.main().app.read_booking(ACCOUNT, key), "{key}");
     }

@@ -150,6 +150,27 @@ fn certificates_as_people_keep_them_restore_bundles_that_both_ledgers_have_lost(
 }
 
 #[test]
+fn a_signer_accepts_the_operation_that_the_planner_has_found_for_a_bare_certificate() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.settle(&booking("old", "hotel"));
+    site.back_up("a");
+    let legs = json!([{"ledger": "hotel", "pools": ["home"], "units": [7]}]);
+    let new = site.settle(&json!({"op": "book", "key": "new", "replaces": "old", "legs": legs}));
+    site.write("orders.json", new.to_string());
+    site.stop(GATEWAY);
+    site.kill("a");
+
+    site.replace_disk("a", Some("a.backup"));
+    eventually("its API", || site.get("a", "/healthz"));
+    site.without("a", &format!("{PLAN} --out hotel.plan --evidence orders.json")).ok();
+    site.carry_through("hotel", &["a"]);
+    site.replace_disk(GATEWAY, None);
+    site.await_ready(GATEWAY);
+    assert_eq!(["old", "new"].map(|key| site.state(key, "hotel")), ["replaced", "booked"]);
+}
+
+#[test]
 fn a_gateway_proves_the_bookings_that_only_its_snapshots_have() {
     let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
     site.first_start();
