@@ -226,7 +226,7 @@ impl Riddle {
             }
             (Round::Any | Round::CutShort, _) => Box::new(candidates?.before(self.time_ms).map(Some)),
         };
-        // Guesses are counted, and not timed, so that each ledger's plan finds the same.
+        // Guesses are counted, and not timed, so that a plan doesn't depend on its machine.
         let mut scratch = Vec::new();
         for earlier in earlier {
             *budget = budget.checked_sub(1)?;

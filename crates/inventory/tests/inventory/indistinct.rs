@@ -2,7 +2,6 @@
 
 use chimera_inventory::Flaw;
 use chimera_ops::BookingState::{self, *};
-use chimera_ops::Outcome;
 use chimera_types::{SetId, encode};
 use serde_json::{Value, json};
 
@@ -12,8 +11,8 @@ use crate::evidence::home;
 use crate::harness::*;
 use crate::revoking_legs::{by_leg, cancel_train};
 
-/// All that an outcome says, but for hashes of what nobody has kept, and the signatures on those.
-fn in_the_clear(outcome: &Outcome) -> Value {
+/// All that an outcome or a header says, but for hashes of what nobody has kept, and the signatures on those.
+fn in_the_clear(mut all: Value) -> Value {
     fn blank(value: &mut Value) {
         match value {
             Value::Object(fields) => {
@@ -25,7 +24,6 @@ fn in_the_clear(outcome: &Outcome) -> Value {
             _ => {}
         }
     }
-    let mut all = serde_json::to_value(outcome).unwrap();
     blank(&mut all);
     all
 }
@@ -46,7 +44,7 @@ fn only_a_digest_shows_whether_a_travelers_bundle_is_revoked_by_leg_or_has_repla
             (old["legs"][0]["pools"], old["legs"][1]["pools"]) = (json!(["suite"]), json!(["berth"]));
             world.send(old);
         });
-        let shown = in_the_clear(&disaster.lose(op));
+        let shown = in_the_clear(json!(disaster.lose(op)));
         disaster.lose(cancel_train("0-9"));
         (shown, disaster.lost.main().state(booking))
     };
@@ -66,10 +64,33 @@ fn nothing_that_is_kept_shows_whether_an_order_arrived_before_a_leg_was_moved_in
         let order = lost.imports(HOTEL, "hotel", "hotel+rail");
         let [before, later] = if arrives_first { [order, Vec::new()] } else { [Vec::new(), order] };
         lost.main().commit(before);
-        let moved = in_the_clear(&lost.order(of_room(reseat("in", "a", "room", 5))));
+        let moved = in_the_clear(json!(lost.order(of_room(reseat("in", "a", "room", 5)))));
         lost.main().commit(later);
         let base_chain = lost.chain("hotel").tips[&HOTEL];
         ((moved, base_chain), lost.main().state("a"))
+    };
+    assert_indistinct([true, false].map(after), [Booked, Revoked]);
+}
+
+/// So it wouldn't help if the partition told the base chain at which height each order had arrived.
+#[test]
+fn nothing_that_is_kept_shows_whether_a_leg_was_still_in_its_pool_when_the_order_arrived() {
+    let after = |has_left: bool| {
+        let Disaster { mut lost, .. } = Disaster::after(|world| {
+            world.stock("hotel", "suite", "0-0", "hotel+rail");
+            world.send(trip("a", 1));
+        });
+        let papers = encode(&certificates([&lost.order(of_room(reseat("within", "a", "room", 5)))]));
+        match has_left {
+            true => _ = lost.order(of_room(reseat("out", "a", "suite", 0))),
+            false => _ = lost.main().commit(Vec::new()),
+        }
+        lost.order(json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"}));
+        let order = lost.imports(HOTEL, "hotel", "hotel+rail");
+        let block = lost.main().commit(order);
+        // An acknowledgement would bring the base chain this header.
+        let arrival = in_the_clear(json!(lost.main().blocks[&block].header));
+        ((papers, arrival, lost.chain("hotel").tips[&HOTEL]), lost.main().state("a"))
     };
     assert_indistinct([true, false].map(after), [Booked, Revoked]);
 }
