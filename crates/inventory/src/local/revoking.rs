@@ -24,6 +24,9 @@ impl Local<'_> {
         reason: &str,
         report: &mut Report,
     ) -> Result<(), Reason> {
+        if self.side.summary.v2.orders.may_repeat_keyless(pools, units, reason) {
+            return Err(Reason::Retired);
+        }
         let (mut known, mut by_holder) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for &digest in pools {
             let holders = match self.side.pools.find(&digest) {

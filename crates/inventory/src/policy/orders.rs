@@ -9,7 +9,7 @@ use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{Sent, Units};
-use chimera_types::{Height, encode};
+use chimera_types::{Hash, Height, encode};
 
 use crate::records::format::Ordinal;
 use crate::storage::Tree;
@@ -52,6 +52,8 @@ pub struct Orders {
     /// On a base chain, until their pools are pruned. The first is the next to be checked for that. Snapshots have them from
     /// rules 3 on.
     pub sent: Tree<u64, SentOrder>,
+    /// Those of them whose keys older rules may have pruned, by a digest of their units and reason, and by each pool.
+    pub keyless: Tree<(Hash, PoolDigest), ()>,
 }
 
 /// How far the book has come with one side's orders.
@@ -96,6 +98,19 @@ impl Orders {
         (next..).zip(kept).for_each(|(at, order)| self.sent.insert_mut(at, order));
     }
 
+    /// Remembers for good the orders all of whose pools are so old that their keys may be gone.
+    pub fn note_keyless(&mut self, is_old: impl Fn(&PoolDigest) -> bool) {
+        for order in self.sent.values().filter(|order| order.pools.iter().all(&is_old)) {
+            let wording = wording(&order.units, &order.reason);
+            order.pools.iter().for_each(|&pool| self.keyless.insert_mut((wording, pool), ()));
+        }
+    }
+
+    pub fn may_repeat_keyless(&self, pools: &[PoolDigest], units: &Units, reason: &str) -> bool {
+        let wording = wording(units, reason);
+        pools.iter().any(|&pool| self.keyless.contains_key(&(wording, pool)))
+    }
+
     /// Whether an order beyond the first `done` names this booking.
     pub fn names(&self, account: &str, key: &Key, done: u64) -> bool {
         done < self.count() && self.by_booking.get(&name_of(account, key)).is_some_and(|&last| last >= done)
@@ -127,6 +142,10 @@ impl Progress {
     pub fn counted(done: u64) -> Progress {
         Progress { done, next: 0 }
     }
+}
+
+fn wording(units: &Units, reason: &str) -> Hash {
+    Hash::of("chimera/5/order", &(units, reason))
 }
 
 fn name_of(account: &str, key: &Key) -> (String, Vec<u8>) {

@@ -31,6 +31,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "held_back" => held_back,
     "invited_sides" => invited_sides,
     "kept_pages" => kept_pages,
+    "keyless_orders" => v2.orders.keyless,
     "last_terms" => last_terms,
     "later_closures" => later_closures,
     "mending" => mending,

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use chimera_ops::codec::Var;
 use chimera_types::Rules;
 
 use crate::policy::approvals::Approvals;
+use crate::policy::retention::is_long_retired;
 use crate::state::book::Book;
 use crate::state::side::Side;
 
@@ -44,6 +46,14 @@ impl Side {
         if rules.shares_out_openings() && !old.shares_out_openings() {
             // Others may have left next to nothing, of which an account that has long been in use needs its share too.
             self.summary.openings.counts = Default::default();
+        }
+        if rules.refuses_forgotten_revocations()
+            && !old.refuses_forgotten_revocations()
+            && self.summary.sweep.pruned > 0
+        {
+            let pools = &self.pools;
+            let is_old = |pool: u32| is_long_retired(pools, Var(pool.into()), pools.time_ms);
+            self.summary.v2.orders.note_keyless(|digest| pools.find(digest).is_none_or(is_old));
         }
         if rules.voters_check_imports() && !old.voters_check_imports() {
             self.upgrade_channels();

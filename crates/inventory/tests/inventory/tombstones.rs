@@ -309,6 +309,61 @@ fn a_revocation_keeps_its_key_for_as_long_as_a_repeat_could_end_a_later_bundle()
     assert_eq!((pruned.0.height, kept.0.height), (pruned.1, kept.1));
 }
 
+fn revocation(key: &str, pool: &str, reason: &str) -> Value {
+    json!({"op": "revoke", "key": key, "ledger": "hotel", "pools": [pool], "reason": reason})
+}
+
+/// Under rules 4 each pool is revoked, booked again and retired, and those keys are pruned. The pool is also each key.
+fn with_pruned_revocations(pools: &[&str]) -> World {
+    let (mut world, _) = stocked_under(Rules::V4);
+    for pool in pools {
+        world.send(revocation(pool, pool, "wrong price"));
+        wait(world.main(), 0);
+        world.send(stay(pool, &[pool]));
+    }
+    order_retirement(&mut world);
+    world.carry();
+    (0..5).for_each(|_| pass_days(&mut world, 8));
+    world
+}
+
+fn upgrade(world: &mut World) {
+    world.set_rules(Rules::LATEST);
+    PARTITIONS.iter().for_each(|name| _ = next_snapshot(world.chain(name)));
+}
+
+#[test]
+fn a_revocation_whose_key_older_rules_have_pruned_ends_no_later_bundle() {
+    // The base chain prunes the first of these pools, and keeps the second among its newest.
+    let pools = ["h1/day-3", "h999/day-8"];
+    let mut world = with_pruned_revocations(&pools);
+    upgrade(&mut world);
+    let base = world.chain("hotel");
+    let block = next_snapshot(base);
+    base.app = inventory(base.id, 1, 1);
+    base.app.restore(&base.blocks[&block].header, &mut base.snapshots[&block].iter().cloned()).unwrap();
+
+    for pool in pools {
+        let refusal = world.send(revocation(pool, pool, "wrong price")).reason;
+        wait(world.main(), 0);
+        assert_eq!((refusal, world.main().state(pool)), (Some(Reason::Retired), BookingState::Booked));
+        world.send(revocation(&format!("anew-{pool}"), pool, "works"));
+        wait(world.main(), 0);
+        assert_eq!(world.main().state(pool), BookingState::Revoked);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has acted again")]
+fn nor_does_one_whose_pool_and_order_they_have_pruned_too() {
+    let mut world = with_pruned_revocations(&["h1/day-3"]);
+    world.send(revocation("later", "lasting", "works"));
+    upgrade(&mut world);
+    world.send(revocation("h1/day-3", "h1/day-3", "wrong price"));
+    wait(world.main(), 0);
+    assert_eq!(world.main().state("h1/day-3"), BookingState::Booked, "it has acted again");
+}
+
 #[test]
 fn a_revocation_reaches_a_bundle_on_a_pool_that_the_base_chain_has_pruned() {
     let (mut world, _) = stocked();

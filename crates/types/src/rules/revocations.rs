@@ -8,6 +8,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A revocation is refused if it may be the repeat of one whose key older rules have pruned.
+    pub fn refuses_forgotten_revocations(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A revocation of a pool that the base chain has pruned goes to every partition, where bundles may still stand on it.
     pub fn revokes_pruned_pools(self) -> bool {
         self >= Rules::V5
