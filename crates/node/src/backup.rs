@@ -10,6 +10,7 @@ use chimera_store::{FolderLock, Store};
 use chimera_types::{Height, LedgerId, Network, PartitionId, SetId, Sets};
 
 use crate::data_dir::{self, ADDITIONS, DataDir};
+use crate::files::Stored;
 use crate::handover_store::{epochs_in, file_of, first_damaged_in, read_in};
 use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
@@ -102,7 +103,8 @@ pub fn copy_archive(
     let logged = logged_in(from, on_damage)?;
     let partitions = data_dir::partitions_in(from, &network)?;
     ensure!(!partitions.is_empty(), "{} holds nothing yet", from.display());
-    let role = PermitFile::read_role(permit, &network, &read_key(&config.key)?.identity())?;
+    let identity = read_key(&config.key)?.identity();
+    let role = PermitFile::read_role(permit, &network, &identity)?;
     let ledger = role.archived().context("a permit is for an archive")?;
     on_damage.judge(find_absent(
         from,
@@ -120,7 +122,12 @@ pub fn copy_archive(
         }
         copy_folder(&from.join(partners::FOLDER), partial)?;
         on_damage.judge(find_partners_damage(partial)?)?;
-        copy_files(from, partial, &[]).map(|()| heights)
+        copy_files(from, partial, &[])?;
+        // A recovery knows a data directory by its label.
+        if !matches!(label::check(partial, network.id(), identity)?, Stored::Whole(_)) {
+            label::write(partial, network.id(), identity)?;
+        }
+        Ok(heights)
     })
 }
 

@@ -113,19 +113,27 @@ fn await_record(config: &Config) {
     eventually("the record of the logs", || std::fs::read(config.data_dir.join("births")).is_ok_and(has_all));
 }
 
-/// What a backup and an archive's copy refuse, once a whole disk has been spoilt.
-fn refusals_after(spoil: impl FnOnce(&Path)) -> [String; 2] {
+fn stopped_cluster() -> Cluster {
     let mut cluster = Cluster::running(&[0], &[0]);
     await_record(&cluster.config(0));
     [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    cluster
+}
+
+/// Makes a backup at `name`, and an archive's copy at `name.copy`.
+fn copy_both_ways(cluster: &Cluster, name: &str, on_damage: OnDamage) -> [anyhow::Result<()>; 2] {
     let (config, path) = (cluster.config(0), |name: &str| cluster.dir.path().join(name));
     let (network, key) = (read_network_of(&config).unwrap(), read_key(&config.key).unwrap());
     let permit = PermitFile::sign(&network, network.ledger_named("hotel").unwrap(), &key, key.identity());
     std::fs::write(path("permit"), serde_json::to_vec(&permit).unwrap()).unwrap();
-    let copy = |name: &str, on_damage| {
-        let archive = copy_archive(&config, &path("permit"), &path(name).with_extension("copy"), on_damage);
-        [back_up(&config, &path(name), on_damage), archive.map(drop)]
-    };
+    let archive = copy_archive(&config, &path("permit"), &path(name).with_extension("copy"), on_damage);
+    [back_up(&config, &path(name), on_damage), archive.map(drop)]
+}
+
+/// What a backup and an archive's copy refuse, once a whole disk has been spoilt.
+fn refusals_after(spoil: impl FnOnce(&Path)) -> [String; 2] {
+    let cluster = stopped_cluster();
+    let (config, copy) = (cluster.config(0), |name, on_damage| copy_both_ways(&cluster, name, on_damage));
     copy("whole", OnDamage::Fail).into_iter().for_each(Result::unwrap);
     spoil(&config.data_dir);
     copy("evidence", OnDamage::Warn).into_iter().for_each(Result::unwrap);
@@ -197,4 +205,16 @@ fn what_a_killed_backup_has_left_bars_no_other_and_nothing_else_is_removed() {
     running.unlock().unwrap();
     back_up(&config, &backup, OnDamage::Fail).unwrap();
     assert!(["notes", ".copying"].iter().all(|name| !backup.join(name).exists()));
+}
+
+#[test]
+fn every_copy_gets_the_label_that_its_source_has_lost() {
+    let cluster = stopped_cluster();
+    let source = cluster.config(0).data_dir.join("node.toml");
+    let label = std::fs::read(&source).unwrap();
+    std::fs::remove_file(source).unwrap();
+    copy_both_ways(&cluster, "unlabelled", OnDamage::Fail).into_iter().for_each(Result::unwrap);
+    for copy in ["unlabelled", "unlabelled.copy"] {
+        assert_eq!(std::fs::read(cluster.dir.path().join(copy).join("node.toml")).unwrap(), label);
+    }
 }
