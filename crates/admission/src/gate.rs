@@ -165,7 +165,12 @@ impl Permit {
         self.client
     }
 
-    /// Whether another write with its key is in flight here.
+    /// Call it when the write is answered `pending`. Its repeats then never get `overloaded`.
+    pub fn keep_key(&mut self) {
+        self.key.iter_mut().for_each(|key| key.is_kept = true);
+    }
+
+    /// Whether another write with its key is in flight here, or was answered `pending`.
     pub fn has_twin(&self) -> bool {
         self.key.as_ref().is_some_and(PendingKey::has_twin)
     }

@@ -1,7 +1,7 @@
-//! The keys of the writes that are in flight. `overloaded` says that a write had no effect, so none of these may get it.
+//! The keys of the writes that are in flight, or were answered `pending`. `overloaded` says that a write had no effect, so none of these may get it.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -10,8 +10,34 @@ use parking_lot::Mutex;
 /// Enough that threads seldom meet.
 const SHARDS: usize = 32;
 
-/// How many writes have a key with each hash. Keys that collide get `pending` for `overloaded`, which is never wrong.
-type Shard = Arc<Mutex<HashMap<u64, u32>>>;
+/// In each shard. Together that is several times what a gate lets be in flight, and takes about 15 MB.
+const KEPT_MAX: usize = 1 << 14;
+
+type Shard = Arc<Mutex<Holds>>;
+
+/// By the keys' hashes. Keys that collide get `pending` for `overloaded`, which is never wrong.
+#[derive(Default)]
+struct Holds {
+    /// How many writes have each.
+    in_flight: HashMap<u64, u32>,
+    /// Those that outlive their writes.
+    kept: HashSet<u64>,
+    oldest_first: VecDeque<u64>,
+}
+
+impl Holds {
+    fn keep(&mut self, hash: u64) {
+        if !self.kept.insert(hash) {
+            return;
+        }
+        if self.oldest_first.len() == KEPT_MAX
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.kept.remove(&oldest);
+        }
+        self.oldest_first.push_back(hash);
+    }
+}
 
 #[derive(Default)]
 pub struct PendingKeys {
@@ -25,6 +51,8 @@ pub struct PendingKey {
     hash: u64,
     /// Another had it first.
     pub is_repeat: bool,
+    /// Its client was told `pending`, so the hold outlives the write, however that ends.
+    pub(crate) is_kept: bool,
 }
 
 impl PendingKeys {
@@ -36,13 +64,19 @@ impl PendingKeys {
     /// The key is that of a ledger's `operator`, or else the account's.
     pub fn insert(&self, operator: Option<u8>, key: &str) -> PendingKey {
         let (shard, hash) = self.find(operator, key);
-        let is_repeat = *shard.lock().entry(hash).and_modify(|count| *count += 1).or_insert(1) > 1;
-        PendingKey { shard: shard.clone(), hash, is_repeat }
+        let is_repeat = *shard.lock().in_flight.entry(hash).and_modify(|count| *count += 1).or_insert(1) > 1;
+        PendingKey { shard: shard.clone(), hash, is_repeat, is_kept: false }
     }
 
     pub fn contains(&self, operator: Option<u8>, key: &str) -> bool {
         let (shard, hash) = self.find(operator, key);
-        shard.lock().contains_key(&hash)
+        let holds = shard.lock();
+        holds.in_flight.contains_key(&hash) || holds.kept.contains(&hash)
+    }
+
+    pub fn is_in_flight(&self, operator: Option<u8>, key: &str) -> bool {
+        let (shard, hash) = self.find(operator, key);
+        shard.lock().in_flight.contains_key(&hash)
     }
 }
 
@@ -53,16 +87,38 @@ impl PendingKey {
     }
 
     pub(crate) fn has_twin(&self) -> bool {
-        self.shard.lock()[&self.hash] > 1
+        let holds = self.shard.lock();
+        holds.in_flight[&self.hash] > 1 || holds.kept.contains(&self.hash) || self.is_kept
     }
 }
 
 impl Drop for PendingKey {
     fn drop(&mut self) {
-        if let Entry::Occupied(count) = self.shard.lock().entry(self.hash).and_modify(|count| *count -= 1)
+        let mut holds = self.shard.lock();
+        if self.is_kept {
+            holds.keep(self.hash);
+        }
+        if let Entry::Occupied(count) = holds.in_flight.entry(self.hash).and_modify(|count| *count -= 1)
             && *count.get() == 0
         {
             count.remove();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_latest_kept_keys_outlive_their_writes() {
+        let keys = PendingKeys::default();
+        drop(keys.insert(None, "answered"));
+        keys.insert(None, "pending").is_kept = true;
+        assert!(keys.contains(None, "pending") && !keys.contains(None, "answered"));
+        assert!(!keys.is_in_flight(None, "pending"));
+        (0..2 * SHARDS * KEPT_MAX).for_each(|number| keys.insert(None, &number.to_string()).is_kept = true);
+        assert!(!keys.contains(None, "pending"));
+        assert!(keys.shards.iter().all(|shard| shard.lock().kept.len() == KEPT_MAX));
     }
 }

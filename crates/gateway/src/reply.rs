@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
-use chimera_ops::{Assurance, Cuts, Hold, OpError, Operation, Outcome, Place, PoolNames, Salt, Status, Tally, Token};
+use chimera_ops::{
+    Assurance, Cuts, Hold, OpError, Operation, Outcome, Place, PoolNames, Reason, Salt, Status, Tally, Token,
+};
 use chimera_types::{Height, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -161,7 +163,7 @@ impl Answer {
 
     /// For a repeat that is turned away.
     pub fn still_pending(key: String) -> Answer {
-        Outcome { key: Some(key), ..Outcome::default() }.into()
+        Outcome { key: Some(key), reason: Some(Reason::Busy), ..Outcome::default() }.into()
     }
 
     /// About the length of its JSON, as far as that can be much more than its request's.

@@ -16,7 +16,7 @@ use chimera_ops::wire::{Body, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Transit};
 
-pub use self::repeats::Repeats;
+use self::repeats::Repeats;
 pub use self::write::{Pulling, Vetted, Write};
 use crate::errors;
 use crate::reply::{Answer, Certified, Reply, SharedProof};
@@ -455,7 +455,7 @@ impl Batcher {
                     continue;
                 }
                 let Some(reply) = write.reply.take() else {
-                    self.repeats.keep_key_of(&mut write);
+                    self.repeats.forget(&write);
                     continue;
                 };
                 let certified =

@@ -1,9 +1,8 @@
 //! The writes that were answered `pending`, and so will come again. Sending each repeat to the validators would multiply
 //! their load just when they are slow.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 
-use chimera_admission::PendingKey;
 use chimera_types::Hash;
 
 use super::write::Write;
@@ -15,8 +14,6 @@ const REMEMBERED_MAX: usize = 1 << 17;
 pub struct Repeats {
     /// Each one's batch, which may be gone, and its position there.
     places: HashMap<u64, (Hash, usize)>,
-    /// The keys of those that have since taken effect, of which their clients know nothing yet.
-    finished: VecDeque<PendingKey>,
 }
 
 impl Repeats {
@@ -33,8 +30,7 @@ impl Repeats {
         self.places.remove(&repeat.permit.key.as_ref().filter(|key| key.is_repeat)?.id())
     }
 
-    pub fn keep_key_of(&mut self, finished: &mut Write) {
-        self.finished.extend(finished.permit.key.take().inspect(|key| _ = self.places.remove(&key.id())));
-        self.finished.drain(..self.finished.len().saturating_sub(REMEMBERED_MAX));
+    pub fn forget(&mut self, finished: &Write) {
+        finished.permit.key.iter().for_each(|key| _ = self.places.remove(&key.id()));
     }
 }

@@ -123,7 +123,8 @@ impl Write {
     }
 
     /// Its answer while it has no outcome in `partition`.
-    pub fn pending(&self, network: &Network, partition: PartitionId) -> Answer {
+    pub fn pending(&mut self, network: &Network, partition: PartitionId) -> Answer {
+        self.permit.keep_key();
         let Some(pulling) = &self.pulling else { return Answer::pending(network, partition, &self.command.key) };
         let known = pulling.passed_over.iter().filter(|source| network.partitions().contains(source));
         let passed_over = known.map(|&source| network.partition_name(source).into()).collect();
@@ -176,7 +177,10 @@ impl Write {
     }
 
     /// One that was put off is `pending` instead, since it may yet take effect. So is a repeat for which there is no room.
-    pub fn fail(self, error: OpError) -> Option<(Reply, Answer)> {
+    pub fn fail(mut self, error: OpError) -> Option<(Reply, Answer)> {
+        if self.put_off.is_some() {
+            self.permit.keep_key();
+        }
         let key = self.command.key.to_string();
         let answer = match self.put_off {
             Some((_, reason)) => Outcome {
@@ -221,6 +225,9 @@ impl Write {
         proof: &Arc<SharedProof>,
         app: &Inventory,
     ) -> Certified {
+        if receipts.put_off(entry, command).is_some() {
+            self.permit.keep_key();
+        }
         let (mut names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
         // A booking that was restored from an attestation answers a repeat with the pools that it had by then.
         if (self.command.body.holds_unnamed_pools() || app.has_been_cut())

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::vetting::ask;
 use crate::batcher::Write;
-use crate::reply::{Answer, Outbox};
+use crate::reply::Outbox;
 use crate::router::{Job, Router};
 
 /// The destination of a write in `from`, if its units get there by way of the base chain.
@@ -36,7 +36,7 @@ pub async fn vet(
             router.send(from, &mut vec![Job::Write(write)], &mut outbox);
         }
         Err(_) if is_under_way => {
-            let pending = Answer::pending(&router.shared().network(), from, &write.command.key);
+            let pending = write.pending(&router.shared().network(), from);
             if let Some(reply) = write.reply {
                 outbox.post(reply, pending);
             }

@@ -213,8 +213,10 @@ impl<'a> Intake<'a> {
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
         permit.seat = seat;
-        let is_under_way =
-            op.key().filter(|_| operator.is_some()).is_some_and(|key| self.api.pending_keys.contains(operator, key));
+        let is_under_way = op
+            .key()
+            .filter(|_| operator.is_some())
+            .is_some_and(|key| self.api.pending_keys.is_in_flight(operator, key));
         let sibling = operator.and_then(|ledger| detour::sibling(network, ledger, partition, &command.body));
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
         let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));

@@ -19,7 +19,7 @@ use super::status::{gather, reports};
 use crate::batcher::{Vetted, Write};
 use crate::errors;
 use crate::hindrances::{Examiner, has_quorum_for};
-use crate::reply::{Answer, Outbox};
+use crate::reply::Outbox;
 use crate::router::{Job, Recalled, Roll, Router, Statements};
 use crate::status::{Absence, Status, TroubleKind};
 use crate::succession::{self, SILENCE_WAIT_MAX};
@@ -43,7 +43,7 @@ pub async fn vet(router: Arc<Router>, ledger: LedgerId, checks: Checks, mut writ
     let deadline = start + Duration::from_millis(write.wait_ms);
     let refusal = match timeout_at(deadline, router.route(base).succession.clone().lock_owned()).await {
         // The change before it may be an earlier attempt with the same key.
-        Err(_) => write.reply.map(|reply| (reply, Answer::pending(&network, base, &write.command.key))),
+        Err(_) => write.reply.take().map(|reply| (reply, write.pending(&network, base))),
         Ok(_turn) => match check(&router, (ledger, base), (&write, checks), deadline).await {
             Err(error) => write.fail(error),
             Ok(epoch) => {

@@ -37,7 +37,7 @@ use self::promises::Promises;
 use self::sender::Sender;
 use self::task::Progress;
 pub use self::task::{Peers, PullTask};
-use crate::batcher::{Repeats, Write};
+use crate::batcher::Write;
 use crate::errors;
 use crate::shared::{Shared, batch_signer};
 use crate::view::Context;
@@ -66,8 +66,6 @@ pub struct Pulls {
     senders: [BTreeMap<LedgerId, Sender>; 2],
     gains: Gains,
     promises: Promises,
-    /// Has the keys of the tasks that were given up, so that their repeats are let in.
-    repeats: Repeats,
     declarer: declaring::Declarer,
     introducer: introducing::Introducer,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
@@ -262,11 +260,7 @@ impl Pulls {
             if let Some(reply) = write.reply.take_if(|_| is_over) {
                 context.answer(reply, write.pending(context.network, *home));
             }
-            let goes_on = !is_old || write.reply.is_some();
-            if !goes_on {
-                self.repeats.keep_key_of(write);
-            }
-            goes_on
+            !is_old || write.reply.is_some()
         });
     }
 

@@ -267,6 +267,8 @@ impl<T: Task> Queries<T> {
         match query.task.step(&query.reply, patient, context.view()) {
             Step::Answer(answer) => context.answer(query.reply, answer),
             Step::Wait(task) if !patient => {
+                // A write that waits for its arrival is answered `pending`.
+                query.permit.keep_key();
                 context.answer(query.reply, task.give_up(context.network, errors::behind()))
             }
             Step::Wait(task) => {

@@ -100,3 +100,25 @@ fn a_full_gateway_takes_payments_and_never_tells_a_pending_key_that_it_had_no_ef
     let payment = json!({"op": "confirm", "key": "paid", "partition": SHARED, "booking": "held", "wait_ms": 0});
     assert_eq!(at(&cluster.send(&payment), "/status"), "pending");
 }
+
+#[test]
+fn nor_does_it_tell_one_whose_write_an_outage_has_ended() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-999");
+    let burst = |cluster: &Cluster, name: &str, wait_ms: u64| {
+        let book = |number| format!("{}\n", with(bundle(&format!("{name}-{number}")), json!({"wait_ms": wait_ms})));
+        cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..300).map(book)))).into_body()
+    };
+    let in_flight = |cluster: &Cluster| cluster.get::<Status>("gateway", "/v1/status").partitions[2].in_flight;
+    cluster.stop("r");
+    assert_eq!(burst(&cluster, "early", 0).matches("pending").count(), 300);
+    eventually("the solo partition has ended them", || in_flight(&cluster) == 0);
+    cluster.start_validator("r");
+    eventually("bundles resume", || at(&cluster.send(&bundle("between")), "/status") == "committed");
+
+    ["s0", "s1"].iter().for_each(|name| cluster.stop(name));
+    assert_eq!(burst(&cluster, "other", 4_500).matches("pending").count(), 300);
+    assert_eq!(at(&cluster.send(&bundle("late")), "/error/code"), "overloaded");
+    let answers = burst(&cluster, "early", 60_000);
+    assert_eq!([answers.matches("pending").count(), answers.matches("busy").count()], [300; 2], "{answers}");
+}
