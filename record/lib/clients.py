@@ -12,7 +12,7 @@ from random import Random
 from time import time as now
 from typing import Any
 
-from net import FINAL, Json, Net, Node, partition_name
+from net import FINAL, Json, Net, Node
 from recorder import Recorder
 
 
@@ -50,7 +50,7 @@ class Clients(Recorder):
         if tag != "other body":
             self.track(who, op, out)
         for place in out["token"].split(".")[2:] if "token" in out else ():
-            self.tokens[partition_name(place.split("-")[0], self.net.partitions, self.net.ledgers)] = out["token"]
+            self.tokens[self.net.name_in_token(place.split("-")[0])] = out["token"]
         self.note(
             t0=began,
             t1=ended,

@@ -23,6 +23,7 @@ from sites import BINARY, need, until
 
 Json = dict[str, Any]
 FINAL = ("committed", "refused", "ok")
+CHARTERED = 0xFF00  # A chartered ledger's base chain has this number plus the ledger's.
 
 # Adds the milliseconds in the file $CLOCK_OFFSET, as 8 bytes, to a process's wall clock.
 SHIM = r"""
@@ -87,10 +88,12 @@ NETWORKS = {
 }
 
 
-def partition_name(text: str, partitions: list[str], ledgers: list[str]) -> str:
+def partition_name(text: str, partitions: list[str], ledgers: dict[int, str]) -> str:
     """A token names a listed partition by its number, and an opened one by its ledgers', as in `0+2@0`."""
     members, is_opened, _ = text.partition("@")
-    return "+".join(ledgers[int(n)] for n in members.split("+")) if is_opened else partitions[int(text)]
+    if is_opened:
+        return "+".join(sorted(ledgers[int(n)] for n in members.split("+")))
+    return ledgers[int(text) - CHARTERED] if int(text) >= CHARTERED else partitions[int(text)]
 
 
 def has_ended(pidfd: int, seconds: float | None = 0) -> bool:
@@ -128,6 +131,7 @@ class Net:
         self.adopt()
         genesis = json.loads((directory / "genesis.json").read_text())
         self.ledgers: list[str] = [ledger["name"] for ledger in genesis["ledgers"]]
+        self.numbered = dict(enumerate(self.ledgers))
         self.partitions = ["+".join(self.ledgers[n] for n in members) for members in genesis["partitions"]]
         if self.partitions == self.ledgers:
             self.partitions += ["hotel+rail", "air+bus", "air+hotel+rail"]
@@ -161,6 +165,14 @@ class Net:
             if entry["name"] in self.nodes:
                 self.nodes[entry["name"]].ledgers |= set(entry["weights"])
         return new
+
+    def name_in_token(self, text: str) -> str:
+        try:
+            return partition_name(text, self.partitions, self.numbered)
+        except KeyError:
+            charters = json.loads((self.dir / "charters.json").read_text())
+            self.numbered |= {each["ledger"]["set"]["id"]["ledger"]: each["ledger"]["name"] for each in charters}
+            return partition_name(text, self.partitions, self.numbered)
 
     def add_gateway(self, model: str, name: str) -> None:
         """A second gateway for the party of `model`, not yet started."""

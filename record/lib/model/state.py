@@ -195,7 +195,7 @@ class State:
         parts = [place.split("-")[:3] for place in token.split(".")[2:]]
         return [
             (
-                partition_name(partition, self.net["partitions"], self.net["ledgers"]),
+                partition_name(partition, self.net["partitions"], dict(enumerate(self.net["ledgers"]))),
                 ledger if ledger == "all" else self.net["ledgers"][int(ledger)],
                 int(height),
             )
