@@ -15,6 +15,7 @@ use crate::feed::FeedStart;
 use crate::http::Http;
 use crate::lane::Lane;
 use crate::retry::{Budget, Retry, attempt_time_max};
+use crate::tokens::{Attached, name_new_ledgers};
 use crate::turn::{Turns, calls_for_reconnecting};
 use crate::{Config, Error, IN_FLIGHT_MAX, Stream, Verifier, lock};
 
@@ -85,7 +86,7 @@ impl Client {
     }
 
     async fn insist(&self, mut request: Request, started: Instant) -> Result<Outcome, Error> {
-        let mut attached = self.config.read_tokens.attach(&mut request);
+        let mut attached = self.prepare(&mut request);
         let (mut json, gateways) = (Bytes::from(encode(&request)), self.http.gateway_count());
         let (mut retry, mut tour) = (Retry::new(started), self.turns.begin(request.op.is_read()));
         let mut gateway = tour.first;
@@ -118,6 +119,12 @@ impl Client {
             tokio::time::sleep(pause).await;
             gateway = (gateway + 1) % gateways;
         }
+    }
+
+    /// Adds to a read's `after` what its answer must account for.
+    pub(crate) fn prepare(&self, request: &mut Request) -> Attached {
+        name_new_ledgers(request, self.network());
+        self.config.read_tokens.attach(request)
     }
 
     /// Opens a stream, whose operations each carry a `T` of the caller's.

@@ -152,7 +152,7 @@ impl<T> Stream<T> {
             return Err(context);
         }
         self.in_flight += 1;
-        let attached = self.client.config.read_tokens.attach(&mut request);
+        let attached = self.client.prepare(&mut request);
         let (tour, start) = (self.client.turns.begin(request.op.is_read()), FeedStart::of(&request));
         let (call, sent) = (Arc::new(Call { json: encode(&request), request, context }), Instant::now());
         let first = self.home.unwrap_or(tour.first);

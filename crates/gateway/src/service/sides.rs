@@ -36,14 +36,11 @@ impl Herald {
         let Some(network) = shared.node().map(|node| node.network()) else { return };
         let network = std::cmp::min_by_key(&*network, context.network, |one| one.ledgers().len());
         let version = Some((app.introductions_version(), network.ledgers().len()));
-        let has_heard_of = |account: &String| app.admissions().has_heard_of(ledger, account);
-        let knows_account = self.base.knows_account || shared.authority.account.as_ref().is_some_and(has_heard_of);
         let is_left = context.replica.has_left();
-        let shown = (self.version, self.base.knows_account, self.base.is_left);
-        if shown == (version, knows_account, is_left) {
+        if (self.version, self.base.is_left) == (version, is_left) {
             return;
         }
-        (self.version, self.base) = (version, Base { knows_account, is_left, ..Base::default() });
+        (self.version, self.base) = (version, Base { is_left, ..Base::default() });
         let mut note = |known, partitions: Vec<PartitionId>| {
             for partition in partitions.into_iter().filter(|&partition| !shared.sides.has(ledger, known, partition)) {
                 if !(network.knows(partition) && app.agrees_on(partition, network)) {

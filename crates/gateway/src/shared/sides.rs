@@ -24,8 +24,6 @@ pub enum Known {
 pub struct Base {
     /// The sides for which the process lacks a member's charter, or has another.
     pub unreadable: BTreeSet<(Known, PartitionId)>,
-    /// The ledger has admitted the account at some time.
-    pub knows_account: bool,
     /// This validator has left the ledger, so its copy hears of no further side.
     pub is_left: bool,
 }
@@ -43,10 +41,6 @@ pub struct Sides {
 impl Sides {
     pub fn note_base(&self, ledger: LedgerId, base: Base) {
         self.bases.write().insert(ledger, base);
-    }
-
-    pub fn knows_account(&self, ledger: LedgerId) -> bool {
-        self.bases.read().get(&ledger).is_some_and(|base| base.knows_account)
     }
 
     pub fn is_left(&self, ledger: LedgerId) -> bool {

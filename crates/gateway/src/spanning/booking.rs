@@ -40,7 +40,7 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
         booking: found.first().map(|first| first.details.clone()).or(unknown),
         bookings: Some(found),
         pruned_ms: parts.iter().filter_map(|(_, answer)| answer.pruned_ms).max().filter(|_| !was_made),
-        ..span.outcome(tokens, records.unread().map(|(partition, _)| partition))
+        ..span.outcome(tokens, records.missed().map(|(partition, _)| partition))
     })
 }
 

@@ -31,14 +31,13 @@ enum Fate {
     Answered,
     /// A member's base chain has answered, and hasn't told it of the account.
     Unused,
-    /// It doesn't accept the account's key, and nothing here shows that it ever has.
-    Closed(Failure),
+    /// One that turns the account away is missed too. A gateway on an empty disk can't tell whether it always has.
     Missed(Failure),
 }
 
 impl Fate {
     fn failure(&self) -> Option<&Failure> {
-        if let Fate::Closed(failure) | Fate::Missed(failure) = self { Some(failure) } else { None }
+        if let Fate::Missed(failure) = self { Some(failure) } else { None }
     }
 }
 
@@ -60,6 +59,7 @@ impl<'a> Records<'a> {
     pub fn partitions(&self) -> BTreeMap<PartitionId, bool> {
         let mut all = self.span.shared().sides.of_party(self.operator);
         all.extend(self.span.network.partitions().filter(|&listed| self.concerns(listed)).map(|listed| (listed, true)));
+        all.extend(self.span.lacking.iter().filter(|&&one| self.concerns(one)).map(|&one| (one, false)));
         all
     }
 
@@ -79,11 +79,6 @@ impl<'a> Records<'a> {
 
     /// Those that may have records which weren't read.
     pub fn missed(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
-        self.fates.iter().filter_map(|(&id, fate)| if let Fate::Missed(why) = fate { Some((id, why)) } else { None })
-    }
-
-    /// Those and the closed ones.
-    pub fn unread(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
         self.fates.iter().filter_map(|(&id, fate)| Some((id, fate.failure()?)))
     }
 
@@ -112,7 +107,7 @@ impl<'a> Records<'a> {
                 return Err(failure.clone());
             }
         }
-        let failure = self.missed().chain(self.unread()).next().filter(|_| parts.is_empty());
+        let failure = self.missed().next().filter(|_| parts.is_empty());
         failure.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
     }
 
@@ -151,7 +146,8 @@ impl<'a> Records<'a> {
                     parts.push((partition, answer));
                     Fate::Answered
                 }
-                Err(failure) => self.fate_after(partition, failure)?,
+                Err(failure) if ends_all(&failure) => return Err(failure),
+                Err(failure) => Fate::Missed(failure),
             };
             self.fates.insert(partition, fate);
         }
@@ -167,29 +163,13 @@ impl<'a> Records<'a> {
 
     async fn read_one(&self, partition: PartitionId, op: Operation, how: How) -> Answered {
         // Only a quorum could confirm that. A local read asks one only where the refusal may become its own.
-        let is_optional = !self.span.cites(partition) && (how.1.is_zero() || !self.may_have_records(partition));
+        let is_optional = !self.span.cites(partition) && how.1.is_zero();
         let may_assume = how.0 == Consistency::Local && self.operator.is_none() && is_optional;
         if may_assume && !partition.is_opened() && self.span.shared().health.is_turned_away_from(partition) {
             return Err(self.span.failure_in(partition, errors::records_not_shown().into()));
         }
         let items = op.items();
         self.span.read((partition, None), (Subject::Other(op.into()), items), how).await
-    }
-
-    /// Fails if the trouble is the whole request's.
-    fn fate_after(&self, partition: PartitionId, failure: Failure) -> Answered<Fate> {
-        if failure.is(ErrorCode::CursorPruned) || failure.0.error == Some(errors::unread_answers()) {
-            return Err(failure);
-        }
-        let is_closed = failure.is(ErrorCode::Unauthorized) && !self.may_have_records(partition);
-        Ok(if is_closed { Fate::Closed(failure) } else { Fate::Missed(failure) })
-    }
-
-    fn may_have_records(&self, partition: PartitionId) -> bool {
-        let knows_account = |&ledger: &LedgerId| self.span.shared().sides.knows_account(ledger);
-        self.operator.is_some()
-            || partition.is_opened()
-            || self.span.network.ledgers_of(partition).iter().all(knows_account)
     }
 
     /// The base chains that have yet to open a partition for the party, as far as this node has heard.
@@ -213,4 +193,9 @@ impl<'a> Records<'a> {
         let failure = bases.iter().find_map(|base| self.fates.get(base)?.failure()).cloned();
         Fate::Missed(self.span.failure_in(partition, failure.unwrap_or_else(|| errors::behind().into())))
     }
+}
+
+/// Whether a part's trouble is the whole request's.
+fn ends_all(failure: &Failure) -> bool {
+    failure.is(ErrorCode::CursorPruned) || failure.0.error == Some(errors::unread_answers())
 }

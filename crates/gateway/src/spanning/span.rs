@@ -29,6 +29,8 @@ pub struct Span {
     /// The places of its tokens, in order. They may be thousands, so each part is given only its own.
     named: Vec<Place>,
     cited: BTreeSet<PartitionId>,
+    /// The partitions that its client knows and this node doesn't. A place at height 0 names one, and demands no block.
+    pub lacking: BTreeSet<PartitionId>,
     pub network: Arc<Network>,
     pub router: Arc<Router>,
     pub deadline: Instant,
@@ -74,16 +76,30 @@ impl Span {
     ) -> Result<Span, OpError> {
         let (network, deadline) =
             (router.shared().network(), Instant::now() + Duration::from_millis(request.wait_ms()));
-        let cited = request.places(&network)?.iter().filter(|one| one.height > 0).map(|one| one.partition).collect();
+        let places = request.places(&network)?;
+        let cited = places.iter().filter(|one| one.height > 0).map(|one| one.partition).collect();
+        let lacking = places.iter().map(|one| one.partition).filter(|&partition| !network.knows(partition)).collect();
         let mut named = Vec::new();
         request.after.retain(|after| {
             let After::Token(token) = after else { return true };
-            named.extend(token.claimed_places(&network));
+            named.extend(token.claimed_places(&network).filter(|place| place.height > 0 || place.cuts.count > 0));
             false
         });
         named.sort_unstable();
         let (certified, rests_on_overlap) = (request.places(&network)?, AtomicBool::new(false));
-        Ok(Span { request, certified, named, cited, network, router, deadline, client, gathering, rests_on_overlap })
+        Ok(Span {
+            request,
+            certified,
+            named,
+            cited,
+            lacking,
+            network,
+            router,
+            deadline,
+            client,
+            gathering,
+            rests_on_overlap,
+        })
     }
 
     pub fn shared(&self) -> &Shared {

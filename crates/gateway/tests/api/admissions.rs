@@ -21,7 +21,7 @@ pub fn admit(cluster: &Cluster, (token, ledger): (&str, &str), key: &str, accoun
     cluster.commit(token, &op);
 }
 
-fn start_agency_of_tours(cluster: &mut Cluster, with_operators: bool) {
+pub fn start_agency_of_tours(cluster: &mut Cluster, with_operators: bool) {
     let key = cluster.key("tours");
     cluster.start_gateway("agency", |config| {
         (config.account_key, config.traveler_key) = (Some(key.clone()), Some(key));

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::admissions::{admit, settled};
+use crate::admissions::{admit, settled, start_agency_of_tours};
 use crate::cluster::*;
 
 /// The account has booked a trip, whose token this gives, and a room alone.
@@ -52,6 +52,20 @@ fn nor_in_one_that_has_removed_its_account() {
     admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
     cluster.start_gateway("agency", |config| config.operator_keys.clear());
     assert_only_rail_is_hidden(&cluster, &token, "unauthorized");
+}
+
+#[test]
+fn nor_does_one_whose_disk_has_no_trace_of_that_admission() {
+    let mut cluster = Cluster::start();
+    cluster.stock("0-9");
+    [(HOTEL, "hotel"), (RAIL, "rail")].into_iter().for_each(|by| admit(&cluster, by, "in", "tours", &["tours"]));
+    start_agency_of_tours(&mut cluster, false);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &bundle("trip")), "committed");
+    cluster.stop("agency");
+    admit(&cluster, (RAIL, "rail"), "out", "tours", &[]);
+    std::fs::remove_dir_all(cluster.gateway_config("agency").node.data_dir).unwrap();
+    start_agency_of_tours(&mut cluster, false);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &find("trip")), "unauthorized");
 }
 
 #[test]
