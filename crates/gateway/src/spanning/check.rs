@@ -134,12 +134,9 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
     }
 }
 
-/// For a partition that the account hasn't used. Only the ledger's validators know, and a `local` check asks nobody.
+/// For a partition that the account hasn't used. Only the ledger's validators know, so even a `local` check asks them.
 async fn allows_partners(span: &Span, (ledger, home): (LedgerId, PartitionId)) -> bool {
     let (shared, base) = (span.shared(), span.network.base_chain(ledger));
-    if span.consistency() == Consistency::Local {
-        return true;
-    }
     shared.own_ledgers.want_declared_at(ledger);
     let ruling = shared.appeals.lodge(base, Claim::Consent(home));
     shared.node().inspect(|node| _ = node.send(base, ()));
