@@ -5,11 +5,12 @@ use std::process::ExitCode;
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units};
+use futures_util::future::try_join_all;
 
 use super::catalog;
 use super::output::{print_json, print_table, show, succeeded};
 use super::partitions::{Partitions, Reader};
-use super::target::{Accept, Target};
+use super::target::{Accept, Connection, Target};
 
 #[derive(clap::Args)]
 pub struct PoolArgs {
@@ -84,7 +85,7 @@ pub struct SearchArgs {
     /// Only pools whose name has this in it, in the order in which they were stocked
     #[arg(long, conflicts_with = "pools", value_name = "TEXT")]
     containing: Option<String>,
-    /// Also says how many units are free in all of the listed pools
+    /// Also says how many units are free in all of the listed pools, with the shared ones that are free elsewhere
     #[arg(long, requires = "pools")]
     same_units: bool,
     /// The most pools to show
@@ -111,6 +112,9 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
         search.cursor = outcome.next;
         outcome = connection.send(Operation::Search(search.clone())).await?;
     }
+    if outcome.free.is_some() {
+        outcome.free = free_with_shared(&connection, &search).await?.or(outcome.free);
+    }
     let Some(pools) = &outcome.pools else { return show(&outcome, target.json) };
     match target.json {
         true => print_json(&outcome)?,
@@ -118,6 +122,31 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
     }
     catalog::ensure_counted_or_known(&connection, &search.ledger, &search.pools, pools).await?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// How many unit numbers are free in all of the listed pools, counting those that a booking could pull. There is none if no
+/// shared pool has a free unit elsewhere.
+async fn free_with_shared(connection: &Connection, search: &Search) -> Result<Option<Tally>> {
+    let whole = Search { cursor: None, limit: Some(PAGE_MAX), same_units: false, ..search.clone() };
+    let pools = succeeded(connection.send(Operation::Search(whole)).await?)?.pools.unwrap_or_default();
+    let sources = |of: &PoolCounts| {
+        let sources = of.elsewhere.iter().filter(|&(_, &free)| of.shared && free > 0);
+        Vec::from_iter(sources.map(|(partition, _)| partition.clone()))
+    };
+    if pools.iter().all(|of| sources(of).is_empty()) {
+        return Ok(None);
+    }
+    let free_in = async |partition, pool: &String| {
+        let read = ReadPool { partition, ledger: search.ledger.clone(), pool: pool.clone(), counts: false };
+        anyhow::Ok(units_in(&succeeded(connection.send(Operation::ReadPool(read)).await?)?.free))
+    };
+    let supplies = pools.iter().map(|of| {
+        let places = sources(of).into_iter().chain((of.free > 0).then(|| search.partition.clone()));
+        try_join_all(places.map(|partition| free_in(partition, &of.pool)))
+    });
+    let supplies = try_join_all(supplies).await?.into_iter();
+    let supplies = supplies.map(|parts| parts.iter().fold(Units::default(), |all, part| all.union(part)));
+    Ok(Some(Tally::of(&supplies.fold(Units::every(), |all, supply| all.intersection(&supply)), true)))
 }
 
 fn print_page(outcome: &Outcome, pools: &[PoolCounts]) {

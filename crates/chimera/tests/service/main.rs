@@ -20,6 +20,7 @@ mod operators;
 mod processes;
 mod recovery;
 mod retiring;
+mod searching;
 mod selections;
 mod setbacks;
 mod site;
