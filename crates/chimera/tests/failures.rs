@@ -52,6 +52,21 @@ fn every_certified_booking_survives_the_killing_of_everything() {
 }
 
 #[test]
+fn a_localnet_resumes_from_a_directory_that_has_moved() {
+    let mut net = Net::up(&[]);
+    let booked = net.bundle("before", "rail");
+    signal(net.supervisor.0.id(), rustix::process::Signal::TERM);
+    net.supervisor.0.wait().unwrap();
+    let home = tempfile::tempdir().unwrap();
+    std::fs::rename(net.path("net"), home.path().join("net")).unwrap();
+
+    let moved = Net { supervisor: Net::supervise(home.path(), &[]), home };
+    moved.assert_kept(&booked, &[]);
+    moved.bundle("after", "rail");
+    assert!(!net.path("net").exists());
+}
+
+#[test]
 fn the_others_go_on_while_a_ledger_is_dark_and_it_rejoins_by_itself() {
     let net = Net::up(&[]);
     let before = net.bundle("before", "air");

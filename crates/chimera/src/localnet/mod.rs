@@ -2,6 +2,7 @@
 
 mod control;
 mod generate;
+mod moving;
 mod plan;
 mod ports;
 mod process;

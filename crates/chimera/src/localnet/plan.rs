@@ -10,6 +10,7 @@ use chimera_net::{Conditions, Process};
 use chimera_types::{Card, Identity, Network};
 use serde::{Deserialize, Serialize};
 
+use super::moving;
 use super::ports::Ports;
 use crate::files::{self, PRIVATE};
 use crate::progress;
@@ -229,6 +230,7 @@ impl Site {
                 ports.reclaim(address).with_context(|| format!("{} needs {address}", member.name))?;
             }
         }
+        plan.members.iter().try_for_each(|member| moving::follow(&layout.config(&member.name), &layout.0))?;
         Ok(Site { network: chimera_node::read_network(&layout.genesis())?, layout, plan, ports, cut: BTreeSet::new() })
     }
 
