@@ -1,8 +1,8 @@
 //! Pruning the bookings and keys of retired pools, in daily passes over the old records, a few of them in a block.
 
-use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::Key;
+use chimera_ops::{BookingState, Reason};
 use chimera_types::PartitionId;
 
 use crate::joint::Market;
@@ -124,6 +124,10 @@ impl Market<'_> {
                 let name = |key: Box<Key>| Name { account: head.name.account, key: *key };
                 let awaited = answer.and_then(|answer| answer.trailer.awaited.clone()).map(name);
                 may_arrive || awaited.is_none_or(|name| records.find(&name, Ordinal::MAX).booking(records).is_some())
+            }
+            // That booking may yet be made, and a repeat would then act on it.
+            Role::Business if self.book.summary.rules.keeps_keys_of_unknown_bookings() => {
+                may_arrive && answer.is_some_and(|answer| answer.verdict.reason == Some(Reason::UnknownBooking))
             }
             Role::Amendment(None) | Role::Business | Role::Release(_) => false,
             // Once the booking has arrived, its own record has the refusal.

@@ -276,6 +276,19 @@ fn a_booking_is_counted_and_kept_by_the_pools_that_it_was_moved_to() {
 }
 
 #[test]
+fn the_refusal_for_an_unknown_booking_outlasts_pruning_for_a_year() {
+    let mut world = with_relief_train();
+    let (op, day_ms) = (reseat("m", "none", "relief", 0), RETENTION_MS / 7);
+    let first = world.send(op.clone());
+    assert_eq!(first.reason, Some(Reason::UnknownBooking));
+    retire(&mut world, "hotel", "room");
+    (0..32).for_each(|_| wait(world.main(), day_ms));
+    assert_eq!(world.send(op.clone()).height, first.height);
+    (0..32).for_each(|_| wait(world.main(), 12 * day_ms));
+    assert!(world.send(op).height > first.height);
+}
+
+#[test]
 fn validators_take_no_amendment_of_another_ledger_or_by_an_account_or_under_older_rules() {
     let mut world = World::stocked();
     let (chain, op) = (world.main(), reseat("m", "a", "seat", 5));

@@ -34,6 +34,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// An operator's key that named an unknown booking stays for a year, as an account's does. Before, it went after a week.
+    pub fn keeps_keys_of_unknown_bookings(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A recall says what its booking lacks, and can reach a partition of the genesis. Before, it sent all free units of its
     /// pools home, also those that the operator had placed.
     pub fn recalls_what_is_lacking(self) -> bool {
