@@ -425,7 +425,7 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
     if selected.dry_run {
         let Selected { connection, ledger, pools, json, .. } = selected;
         let list = ListBookings { ledger, pools, units, ..ListBookings::default() };
-        return manifest::print(&connection, list, json).await.map(|()| ExitCode::SUCCESS);
+        return manifest::print(&connection, (list, manifest::Names::Known), json).await.map(|()| ExitCode::SUCCESS);
     }
     // Under a new key, a repeat would end the bookings that were made since.
     selected.keys.make_known();

@@ -37,11 +37,18 @@ pub async fn run(Args { pools, ledger, units, partition, accept, target }: Args)
     let connection = target.connect().await?.accepting(accept);
     let (ledger, units) = (connection.ledger(&ledger)?.1, units.map(UnitList::Ranges));
     let list = ListBookings { ledger, pools, units, partition, ..ListBookings::default() };
-    print(&connection, list, target.json).await
+    print(&connection, (list, Names::Unchecked), target.json).await
+}
+
+/// Whether a list's pools may be mistyped. The base chain can't vouch for those that it has pruned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Names {
+    Unchecked,
+    Known,
 }
 
 /// As JSON each booking is a line.
-pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> Result<()> {
+pub async fn print(connection: &Connection, list: (ListBookings, Names), json: bool) -> Result<()> {
     let print_one = |listed: Listed| {
         if json {
             return print_json(&listed);
@@ -62,7 +69,7 @@ pub async fn print(connection: &Connection, list: ListBookings, json: bool) -> R
 /// Shows each booking once, and counts them. The list may have any number of pools.
 pub async fn visit(
     connection: &Connection,
-    list: ListBookings,
+    (list, names): (ListBookings, Names),
     mut show: impl FnMut(Listed) -> Result<()>,
 ) -> Result<usize> {
     let ListBookings { ledger, pools, units, partition, .. } = &list;
@@ -82,7 +89,10 @@ pub async fn visit(
     // Where nothing is booked no list is sent, so nothing else would check the units.
     Operation::ListBookings(list_of(None, &pools[..1])).validate()?;
     let counts = partitions.read(async |partition| count(connection, ledger, partition, pools).await).await;
-    catalog::ensure_counted_or_known(connection, ledger, pools, counts.iter().flat_map(|(_, counts)| counts)).await?;
+    if names == Names::Unchecked {
+        catalog::ensure_counted_or_known(connection, ledger, pools, counts.iter().flat_map(|(_, counts)| counts))
+            .await?;
+    }
 
     let mut total = 0;
     for (partition, counts) in counts {

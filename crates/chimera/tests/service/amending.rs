@@ -148,3 +148,56 @@ fn a_repeat_leaves_the_bookings_that_came_after_the_first_run() {
     assert!(amend(&site, "D/08-01 --to S/08-01 --keep-open --key k").exits(3).out.contains("needs another key"));
     assert_eq!(["early", "late"].map(|key| rooms(&site, key)), ["D/08-01:3", "D/08-01:2"]);
 }
+
+#[test]
+fn nor_does_a_planned_mark_follow_a_leg_that_has_moved() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01"], 1)]);
+    site.write("planned.json", amend(&site, "D/08-01 --mark used --dry-run --json").ok().out);
+    amend(&site, "D/08-01 --to S/08-01").ok();
+    site.run("hotel", "send planned.json").exits(3);
+    site.run("account", "cancel anna --partition hotel").ok();
+}
+
+#[test]
+fn a_run_that_a_dark_partner_leaves_unfinished_is_pending_under_the_key_that_it_has_printed() {
+    let mut site = Site::generate_with(&[("a", 1, 0), ("r", 0, 1)]);
+    site.first_start();
+    site.book("trip");
+    site.kill("r");
+    assert!(amend(&site, "room --waive --timeout 3").exits(4).err.contains("repeat the command with --key"));
+}
+
+#[test]
+#[should_panic(expected = "the stay hasn't moved")]
+fn a_retired_night_that_is_not_selected_bars_no_move() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/07-31", "D/08-01"], 1)]);
+    site.run("hotel", "retire --ledger hotel D/07-31").ok();
+    amend(&site, "D/08-01 --to S/08-01");
+    assert_eq!(rooms(&site, "anna"), "D/07-31:1 S/08-01:1", "the stay hasn't moved");
+}
+
+#[test]
+fn past_nights_that_only_the_base_chain_has_pruned_bar_no_pattern() {
+    let mut site = Site::generate(&["a"]);
+    site.set_clocks_back(80);
+    site.first_start();
+    let past = (0..256).flat_map(|night| ["D", "S"].map(|kind| format!("hotel,{kind}/past/{night},0-0,hotel+rail\n")));
+    // The newest 8,192 are never pruned.
+    let others = (0..8_400).map(|pool| format!("hotel,other/{pool},0-0,hotel\n"));
+    let coming = ["D", "S"].map(|kind| format!("hotel,{kind}/next,1-1,hotel\n")).concat();
+    for rows in [String::from_iter(past), String::from_iter(others), coming] {
+        site.write("pools.csv", format!("ledger,pool,units,partition\n{rows}"));
+        site.run("hotel", "stock import pools.csv").ok();
+    }
+    book(&site, "anna", &[(&["D/next"], 1)]);
+    site.run("hotel", "retire --ledger hotel --containing /past/").ok();
+    site.await_pruning_of("D/past/99");
+
+    assert!(site.run("hotel", "revoke --ledger hotel --prefix D/ --dry-run").ok().out.contains("anna"));
+    assert!(amend(&site, "--prefix D/ --to X/").exits(3).err.contains("1 unknown pool"));
+    amend(&site, "--prefix D/ --waive").ok();
+    amend(&site, "--prefix D/ --to S/").ok();
+    assert_eq!(rooms(&site, "anna"), "S/next:1");
+}

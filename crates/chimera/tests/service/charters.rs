@@ -99,6 +99,44 @@ fn a_gateway_that_lacks_a_charter_denies_no_booking_with_that_ledger() {
 }
 
 #[test]
+fn nor_does_its_client_take_its_word_for_a_booking_on_that_ledger_alone() {
+    let mut site = site_with_a_ferry();
+    site.start("r");
+    site.await_ready(GATEWAY);
+    site.run_as("market", "book --key crossing ferry:deck").ok();
+    let ask = |gateways: &[&str], op: Value| {
+        site.write("op.json", op.to_string());
+        let urls = String::from_iter(gateways.iter().map(|name| format!(" --url http://{}", site.api(name))));
+        let patience_s = if gateways.len() > 1 { 30 } else { 0 };
+        let target = format!("--genesis market/genesis.json --token-file ../account.token{urls}");
+        site.local(&format!("send op.json --timeout {patience_s} {target}")).json()
+    };
+    let find = json!({"op": "read_booking", "booking": "crossing"});
+    assert_eq!(ask(&[GATEWAY], find.clone())["error"]["code"], "partition_unavailable");
+    assert!(ask(&[GATEWAY], json!({"op": "feed"}))["passed_over"].to_string().contains("(unknown)"));
+    assert_eq!(ask(&[GATEWAY, MARKETS], find)["booking"]["state"], "booked");
+    let none = json!({"op": "read_booking", "booking": "none"});
+    assert_eq!(ask(&[GATEWAY, MARKETS], none)["booking"]["state"], "unknown");
+}
+
+#[test]
+fn amend_changes_no_leg_whose_outcome_it_could_not_verify() {
+    let site = site_with_a_ferry();
+    allow_each_other(&site);
+    let booked = cruise(&site, "cruise").ok().json();
+    site.write("suites.csv", "ledger,pool,units,partition\nhotel,suite,0-3,hotel");
+    site.run("hotel", "stock import suites.csv").ok();
+    site.run("hotel", "rules --ledger hotel suite --shared").ok();
+    let amend = || site.run("hotel", "amend --ledger hotel home --to suite --reason leak --key k --timeout 10");
+    let holds = || site.run_as("market", "booking cruise --partition ferry+hotel --json").ok().json()["booking"].take();
+    assert!(amend().exits(1).out.contains("lacks a partner's charter"));
+    assert_eq!(holds()["holds"], booked["holds"]);
+    site.install_at(".", "ferry.json").ok();
+    assert_eq!(amend().ok().out, "Amended 1 leg.\n");
+    assert_eq!(holds()["holds"][1]["pool"], "suite");
+}
+
+#[test]
 fn a_ledger_joins_with_one_partners_consent_while_another_ledger_is_dead() {
     let mut site = site_with_a_ferry();
     site.run_as("market", "book ferry:deck").ok();

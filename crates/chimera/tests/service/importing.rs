@@ -82,16 +82,29 @@ fn a_gateway_of_some_partitions_adds_new_pools_and_repeats_a_cancel() {
     (0..2).for_each(|_| drop(site.run("account", "cancel order --partition hotel").ok()));
 }
 
+impl Site {
+    pub fn set_clocks_back(&self, days: u64) {
+        for name in ["a", GATEWAY] {
+            let file = std::fs::File::options().create(true).append(true).open(self.trouble(name, "seconds-behind"));
+            file.unwrap().set_len(days * 86_400).unwrap();
+        }
+    }
+
+    /// Lets up to 80 days pass, until the hotel's base chain has pruned that pool.
+    pub fn await_pruning_of(&self, pool: &str) {
+        let is_pruned = |step: u64| {
+            self.set_clocks_back(8 * step);
+            (0..5).for_each(|_| drop(self.run("account", "book hotel:home").ok()));
+            self.run("hotel", &format!("close --dry-run --ledger hotel {pool}")).code == 3
+        };
+        assert!((0..10).rev().any(is_pruned));
+    }
+}
+
 #[test]
 fn a_list_is_loaded_although_one_of_its_pools_has_been_pruned() {
     let mut site = Site::generate(&["a"]);
-    let set_clocks_back = |site: &Site, days: u64| {
-        for name in ["a", GATEWAY] {
-            let file = std::fs::File::options().create(true).append(true).open(site.trouble(name, "seconds-behind"));
-            file.unwrap().set_len(days * 86_400).unwrap();
-        }
-    };
-    set_clocks_back(&site, 80);
+    site.set_clocks_back(80);
     site.first_start();
     // The newest 8,192 are never pruned.
     for (prefix, count) in [("past", 512), ("next", 8_400)] {
@@ -102,12 +115,7 @@ fn a_list_is_loaded_although_one_of_its_pools_has_been_pruned() {
     site.write("list.csv", "ledger,pool,units,partition\nhotel,past/0300,0-0,hotel\nhotel,home,0-0,hotel\n");
     site.run("hotel", "close --ledger hotel --list list.csv").ok();
     site.run("hotel", "retire --ledger hotel --prefix past/").ok();
-    let is_pruned = |step: u64| {
-        set_clocks_back(&site, 8 * step);
-        (0..5).for_each(|_| drop(site.run("account", "book hotel:home").ok()));
-        site.run("hotel", "close --dry-run --ledger hotel past/0300").code == 3
-    };
-    assert!((0..10).rev().any(is_pruned));
+    site.await_pruning_of("past/0300");
     site.run("hotel", "reopen --ledger hotel --list list.csv").ok();
     assert_eq!(site.run("account", "book --json hotel:home").ok().json()["holds"][0]["units"][0], 0);
 }

@@ -7,6 +7,7 @@
 mod attempts;
 mod ways;
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -18,9 +19,11 @@ use serde_json::json;
 
 use self::ways::Ways;
 use super::control::{Selected, Selection};
-use super::ending::{TurnedAway, Undone, is_pending};
+use super::ending::{TurnedAway, Undone, is_pending, of_repeat};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
 use super::{catalog, manifest};
+
+const LACKS_CHARTER: &str = "this command lacks a partner's charter; add it with `chimera directory install`";
 
 #[derive(clap::Args)]
 #[command(mut_group("which", |which| which.arg("booking")))]
@@ -88,7 +91,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let blank = AmendLeg { waive, mark, reason, ..AmendLeg::default() };
     let (Some(booking), Some(account), Some(partition), Some(leg)) = (booking, account, partition, leg) else {
         let ways = Ways { pattern: selection.pattern(), to, same_units };
-        return amend_all(selection.resolve(true).await?, (blank, ways), units.map(UnitList::Ranges), keep_open).await;
+        let selected = selection.resolve(true).await?;
+        let writes = !selected.dry_run;
+        let result = amend_all(selected, (blank, ways), units.map(UnitList::Ranges), keep_open).await;
+        // A key that it has printed is as much needed to finish as one that it was given.
+        return result.map_err(|error| if writes { of_repeat(error) } else { error });
     };
     ensure!(to.is_empty() || count.is_some() || to_units.is_some(), "with --booking, --to needs --count or --to-units");
     let units = to_units.map(|text| UnitList::Ranges(text).parse()).transpose()?.map(|units| units.iter().collect());
@@ -124,13 +131,14 @@ async fn amend_all(
         selected.in_chunks("Closed to amend", close).await?;
     }
 
-    let names = std::collections::BTreeSet::from_iter(pools);
+    let names = BTreeSet::from_iter(pools);
     let is_selected = |hold: &Hold| names.contains(&hold.pool);
     let is_covered =
         |hold: &Hold| is_selected(hold) && !wanted.intersection(&hold.units.iter().copied().collect()).is_empty();
     let (mut legs, mut report) = (Vec::new(), Report { json: *json, advice: keys.advice(), ..Report::default() });
     let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
     // The partitions that answer are served, even if another is dark.
+    let list = (list, manifest::Names::Known);
     let listing =
         manifest::visit(connection, list, |Listed { account, booking, partition, details, waived_legs, since_ms }| {
             let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
@@ -145,11 +153,14 @@ async fn amend_all(
                 match ways.of(holds, is_selected) {
                     // Even an amendment that changes nothing would end the booking's held replacement.
                     Ok(None) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
+                    // The leg would change, and no answer could be verified.
+                    Ok(_) if connection.partition(&of_booking.partition).is_err() => {
+                        report.leave(&of_booking, Some(leg), "error", LACKS_CHARTER)?
+                    }
                     Ok(to) => {
                         let from =
                             holds.iter().map(|hold| LegUnits { pool: hold.pool.clone(), units: hold.units.clone() });
-                        let from = if to.is_some() { from.collect() } else { Vec::new() };
-                        let mut amend = AmendLeg { leg, from, to, ..of_booking.clone() };
+                        let mut amend = AmendLeg { leg, from: from.collect(), to, ..of_booking.clone() };
                         amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
                         legs.push(Found { amend, holds: holds.into(), since_ms });
                     }
@@ -184,14 +195,33 @@ async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bo
         !(keep_open && pools.iter().any(|pool| new.contains(pool))),
         "with --keep-open a leg could get selected units again, and be moved at each repeat; leave it out, and reopen them afterwards"
     );
-    let new = Vec::from_iter(new);
-    let are_known = async { catalog::ensure_known(connection, ledger, &new).await.context("this run changed nothing") };
+    let are_known = async {
+        if !new.is_empty() {
+            let needed = Vec::from_iter(ways.new_pools(&newest(selected).await?)?);
+            catalog::ensure_known(connection, ledger, &needed).await.context("this run changed nothing")?;
+        }
+        Ok(())
+    };
     tokio::try_join!(selected.ensure_known(), are_known)?;
     // A pattern may also match past nights, whose new pools are retired too.
     let retired = catalog::unlisted(connection, ledger, new.iter().map(String::as_str).collect(), false).await?;
     let has_room = new.is_empty() || retired.len() < new.len();
     ensure!(has_room, Undone::Refused("every new pool is retired; this run changed nothing".into()));
     Ok(())
+}
+
+/// The selected pools that are on sale, or else those that aren't pruned, or else all. A pattern may match past nights too,
+/// whose new pools the ledger has forgotten.
+async fn newest(Selected { connection, ledger, pools, .. }: &Selected) -> Result<Vec<String>> {
+    let mut older = BTreeSet::from_iter(pools.iter().map(String::as_str));
+    for retired in [false, true] {
+        older = catalog::unlisted(connection, ledger, older, retired).await?;
+        let newer = Vec::from_iter(pools.iter().filter(|pool| !older.contains(pool.as_str())).cloned());
+        if !newer.is_empty() {
+            return Ok(newer);
+        }
+    }
+    Ok(pools.clone())
 }
 
 fn print_plan(Found { amend, holds, .. }: &Found, json: bool) -> Result<()> {
