@@ -7,4 +7,5 @@
   - Waiting in the first case would let a dark ledger stop bookings that have a free option in place.
   - The last needs a block to put such a booking off, and so a new field of advice that says which options its gateway has ruled out. That was not built.
 - **Tests.** `the_first_option_is_taken_wherever_its_units_lie`, `an_earlier_option_beyond_a_cap_is_not_pulled` and `an_earlier_option_is_pulled_although_a_later_one_is_in_place`.
+  `the_first_option_is_taken_even_if_its_units_need_a_recall` is expected to fail.
 - **Cost.** Such a booking waits for a pull where it once didn't. One whose first option is sold out, or unknown in its partition, visits the holders' threads first, with no round trip. It then queues for room like any new booking.

@@ -157,3 +157,19 @@ fn a_partner_opens_its_side_where_a_ledger_has_long_been_alone() {
         post(&net, (0, "hotel"), &statement).filter(|answer| answer["status"] == "committed")
     });
 }
+
+#[test]
+#[should_panic(expected = "it has got the later option")]
+fn the_first_option_is_taken_even_if_its_units_need_a_recall() {
+    let net = up_with(APART, "2");
+    let stock =
+        json!({"op": "stock", "key": "t", "ledger": "hotel", "partition": "air+hotel", "pool": "suite", "units": "0"});
+    operate(&net, "hotel", stock);
+    let rules =
+        json!({"op": "set_rules", "key": "u", "ledger": "hotel", "pools": ["suite"], "rules": {"shared": true}});
+    operate(&net, "hotel", rules);
+    let options = ["suite", "seats"].map(|pool| json!({"pools": [pool], "count": 1}));
+    let booked = ask(&net, 0, json!({"op": "book", "key": "k", "legs": [{"ledger": "hotel", "any_of": options}]}));
+    assert_eq!(booked["status"], "committed");
+    assert_eq!(booked["holds"][0]["pool"], "suite", "it has got the later option");
+}

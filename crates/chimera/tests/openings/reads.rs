@@ -279,3 +279,30 @@ fn a_read_of_all_partitions_names_one_whose_ledger_has_removed_the_account() {
         });
     }
 }
+
+#[test]
+fn a_local_check_knows_that_a_member_has_left_a_partition_that_the_account_has_never_used() {
+    let net = up_with(APART, "2");
+    let left = operate(&net, "air", json!({"op": "leave_partner", "key": "l", "ledger": "air", "partner": "hotel"}));
+    let options = json!([{"ledger": "hotel", "pools": ["seats"], "count": 1}]);
+    for (partition, reason) in [("air+hotel", json!("not_allowed")), ("bus+hotel", Value::Null)] {
+        let mut check = json!({"op": "check", "partition": partition, "options": options, "consistency": "local"});
+        check["after"] = json!([left["token"]]);
+        let verdict = || ask(&net, 0, check.clone())["options"][0].take();
+        let sure = eventually("a verdict", || Some(verdict()).filter(|one| one.is_object() && one["reason"] != "busy"));
+        assert_eq!(sure["reason"], reason, "{partition}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a unit is in no row")]
+fn an_accounts_pool_command_shows_the_units_that_others_have_pulled() {
+    let net = up_with(APART, "2");
+    let (manifest, rival) = (net.manifest(), net.manifest().other_gateways[0].clone());
+    assert_eq!(send(&net, &rival, rival.token.as_ref().unwrap(), bundle("theirs", "air+hotel"))["status"], "committed");
+    let target = ["--url", &manifest.gateways[0].url, "--token", &manifest.token];
+    let rows = net.run("pool --ledger hotel seats --json", &target).ok().out;
+    let rows = rows.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+    let count = |row: Value| ["free", "booked", "pending"].map(|state| row[state].as_array().map_or(0, Vec::len));
+    assert_eq!(rows.flat_map(count).sum::<usize>(), 100, "a unit is in no row");
+}

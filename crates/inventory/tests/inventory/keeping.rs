@@ -252,3 +252,18 @@ fn a_retired_night_keeps_its_minimum_stay() {
         assert_eq!(world.send(rebook("c", "a", json!({"pools": nights[..2]}), 5)).reason, None);
     }
 }
+
+#[test]
+#[should_panic(expected = "the minimum is evaded")]
+fn so_does_one_that_an_earlier_release_has_retired() {
+    let nights = ["room/2027-07-14", "room/2027-07-15"];
+    let (mut world, mut stay) = (World::stocked_under(chimera_types::Rules::V4), trip("a", 1));
+    nights.iter().for_each(|night| _ = world.stock("hotel", night, "0-9", "hotel+rail"));
+    set_rules(&mut world, &nights[..1], json!({"min_nights": 2}));
+    stay["legs"][0]["pools"] = json!(nights);
+    assert_eq!(world.send(stay).reason, None);
+    world.send(json!({"op": "retire", "key": "r", "ledger": "hotel", "pools": nights[..1]}));
+    world.set_rules(chimera_types::Rules::LATEST);
+    let shorter = world.send(rebook("b", "a", json!({"pools": nights[..1]}), 5));
+    assert_eq!(shorter.reason, Some(Reason::MinNights), "the minimum is evaded");
+}

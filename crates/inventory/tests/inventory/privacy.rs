@@ -325,6 +325,23 @@ fn an_operators_gateway_reads_a_held_replacement_as_pending_once_its_original_is
 }
 
 #[test]
+#[should_panic(expected = "the gateway shows another deadline")]
+fn it_shows_that_a_replacement_of_rules_3_ends_with_its_originals_deadline_for_cancelling() {
+    let mut world = World::stocked_under(chimera_types::Rules::V3);
+    let until_ms = world.main().time_ms + 60_000;
+    crate::pulling::set_rules(&mut world, &["room"], json!({"cancel_until_ms": until_ms}));
+    let (chain, mut gateway) = (world.main(), Gateway::new(&[operator(HOTEL)]));
+    order(chain, acme(), stay("old", &[0]));
+    order(chain, acme(), change("new", &[1], "old", 3_600_000));
+    chain.rules = chimera_types::Rules::LATEST;
+    chain.commit(Vec::new());
+    gateway.follow(chain, tip(chain));
+    let expires_ms = |app: &Inventory| app.read_legs(HOTEL, ACCOUNT, "new", chain.time_ms).expires_ms.unwrap();
+    assert!(expires_ms(&chain.app) <= until_ms + 1);
+    assert_eq!(expires_ms(&gateway.app), expires_ms(&chain.app), "the gateway shows another deadline");
+}
+
+#[test]
 fn a_rival_is_sent_nothing_of_an_account_and_an_operator_only_its_own_legs() {
     let mut world = traded();
     let chain = world.main();
