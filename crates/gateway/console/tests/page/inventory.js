@@ -237,6 +237,22 @@ pageTest("a key has a row for each partition, and Find tells of a revoked leg", 
   await shows(page.locator("#found"), "hotel revoked zz/part: fire");
 });
 
+pageTest("known issue: Find doesn't tell of it once the page has skipped that part of the feed", async (page) => {
+  await page.route("**/v1/ops", (route) => {
+    const { op, cursor } = route.request().postDataJSON();
+    const isFarBehind = op === "feed" && (!cursor || cursor === "behind");
+    const json = { status: "ok", changes: [], more: true, next: "behind" };
+    return isFarBehind ? route.fulfill({ json }) : route.continue();
+  });
+  await page.reload();
+  await connect(page, net.token);
+  await shows(page.locator("#bookings"), "Only bookings that change from now on");
+  await findBooking(page, "twice");
+  await shows(page.locator("#found"), "in hotel+rail");
+  const isTold = async () => assert.match(await page.locator("#found").innerText(), /hotel revoked zz\/part: fire/);
+  await assert.rejects(isTold, "it is fixed, so this test should now expect the reason");
+});
+
 pageTest("a waiver clears the refusal of a cancel", async (page) => {
   await operate("rules", "zz/late", "--cancel-until", "2020-01-01T00:00:00Z");
   await chimera("book", "--dir", net.dir, "--key", "late", "rail:train", "hotel:zz/late");
