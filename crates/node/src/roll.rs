@@ -112,6 +112,8 @@ pub struct Survey {
     pub dormant_in: Option<SetId>,
     /// By position in the inquiry, the units for sale of each pool that had none in doubt. Only an opened partition names any.
     pub free: BTreeMap<u8, Units>,
+    /// The same for the other pools, together with their units in doubt.
+    pub possible: BTreeMap<u8, Units>,
     /// Those of the pools that had units for sale, which the base chain can recall.
     pub stocked: Vec<u8>,
     /// How many transfers it had sent to each other partition, and received from it.

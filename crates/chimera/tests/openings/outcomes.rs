@@ -173,3 +173,22 @@ fn the_first_option_is_taken_even_if_its_units_need_a_recall() {
     assert_eq!(booked["status"], "committed");
     assert_eq!(booked["holds"][0]["pool"], "suite", "it has got the later option");
 }
+
+#[test]
+fn a_booking_that_nothing_can_serve_is_refused_although_a_rivals_units_are_in_doubt() {
+    let net = up_with(APART, "2");
+    share(&net, "room", "0-9", "air+hotel");
+    let mut hold = stay("theirs", &["room"], &["air"]);
+    hold["hold_ms"] = 3_000.into();
+    assert_eq!(said(&net, "marketplace-2", hold), "committed");
+    net.control().ask(Request::Kill("a".into())).unwrap();
+    let read =
+        json!({"op": "read_pool", "partition": "air+hotel", "ledger": "hotel", "pool": "room", "consistency": "local"});
+    // The hold is in doubt for ten seconds from its deadline.
+    eventually("the deadline", || (operate(&net, "hotel", read.clone())["booked"] == json!([])).then_some(()));
+
+    let (manifest, legs) = (net.manifest(), json!([{"ledger": "hotel", "pools": ["room"], "count": 11}]));
+    let booking = json!({"op": "book", "key": "mine", "legs": legs, "wait_ms": 6_000});
+    let answer = post_to(&manifest.gateways[0].url, &manifest.token, &booking).unwrap();
+    assert_eq!(answer["reason"], "sold_out", "{answer}");
+}

@@ -265,7 +265,7 @@ impl PullTask {
             || self.round.holders.get(&(ledger, pool)).is_none_or(|holders| holders.contains(&source))
     }
 
-    /// The free units of the pool at this position in the `unseen` sources, if the gateway can follow none of those and they are
+    /// The units of the pool at this position that may be free in the `unseen` sources, if the gateway can follow none of those and they are
     /// known to hide no others.
     fn surveyed_units(
         &mut self,
@@ -293,7 +293,10 @@ impl PullTask {
         let counted = free.fold(Units::default(), |all, one| all.union(&one));
         let looks =
             Looks { since, seen: &seen, unseen, transits: &transits, received: &round.received, counted: &counted };
-        surveys.complete(&looks, (ledger, digest), set).then_some(counted)
+        match surveys.complete(&looks, (ledger, digest), set) {
+            true => Some(counted),
+            false => surveys.at_most(&looks, (ledger, digest), set),
+        }
     }
 
     /// The transits whose destinations had not received them. Those to a source that wasn't seen change nothing.

@@ -18,7 +18,7 @@ pub type Pool = (LedgerId, PoolDigest);
 /// A booking that still waits by then has asked again.
 const LIFE: Duration = Duration::from_secs(10);
 
-/// A validator's last survey that found none of a pool's units in doubt.
+/// A validator's last word on a pool.
 struct Witness {
     asked: Instant,
     free: Units,
@@ -31,13 +31,16 @@ impl Witness {
     }
 }
 
-type Witnesses = BTreeMap<Identity, Witness>;
+type Heard = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Witness>>;
 
 #[derive(Default)]
 pub struct Surveys {
     /// By the partition whose validators are to be asked.
     wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
-    heard: Mutex<BTreeMap<(PartitionId, Pool), Witnesses>>,
+    /// Of the surveys that found none of the pool's units in doubt.
+    heard: Mutex<Heard>,
+    /// Of all surveys, which here count units in doubt as free.
+    bounds: Mutex<Heard>,
     /// When the last survey was asked for that found units to recall. One validator's word will do for this, since a recall
     /// in vain does no harm.
     stocked: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
@@ -69,6 +72,16 @@ impl Looks<'_> {
         self.transits.iter().all(|transit| has_arrived(transit.from, transit.to, transit.count))
             && surveys.iter().all(has_delivered)
     }
+
+    /// All that one validator has found in the unseen partitions, if its word by itself leaves no unit out.
+    fn found_by(&self, validator: &Identity, heard: &Heard, pool: Pool, set: &ValidatorSet) -> Option<Units> {
+        let word = |&holder| heard.get(&(holder, pool))?.get(validator).filter(|own| own.counts(self.since, set));
+        let words: Vec<_> = self.unseen.iter().map(word).collect::<Option<_>>()?;
+        let mut surveys = Vec::from_iter(words.iter().map(|own| &*own.survey));
+        surveys.sort_by_key(|survey| survey.partition);
+        self.join_up_with(pool.0, &surveys)
+            .then(|| words.iter().fold(Units::default(), |all, own| all.union(&own.free)))
+    }
 }
 
 impl Surveys {
@@ -77,20 +90,24 @@ impl Surveys {
     }
 
     pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
-        self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
+        for heard in [&self.heard, &self.bounds] {
+            heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
+        }
         self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
     }
 
     /// Notes an answer to the inquiry about `pools` that was sent at the time `asked`.
     pub fn note(&self, from: Identity, (asked, pools): (Instant, &[Pool]), survey: Survey) {
-        let (survey, mut heard) = (Arc::new(survey), self.heard.lock());
-        let free = survey.free.iter().filter_map(|(&at, free)| Some((*pools.get(usize::from(at))?, free.clone())));
-        for (pool, free) in free.filter(|((ledger, _), _)| *ledger == survey.ledger) {
-            heard
-                .entry((survey.partition, pool))
-                .or_default()
-                .insert(from, Witness { asked, free, survey: survey.clone() });
+        let survey = Arc::new(survey);
+        for (heard, said) in
+            [(&self.heard, &survey.free), (&self.bounds, &survey.free), (&self.bounds, &survey.possible)]
+        {
+            let said = said.iter().filter_map(|(&at, free)| Some((*pools.get(usize::from(at))?, free.clone())));
+            for (pool, free) in said.filter(|((ledger, _), _)| *ledger == survey.ledger) {
+                let witness = Witness { asked, free, survey: survey.clone() };
+                heard.lock().entry((survey.partition, pool)).or_default().insert(from, witness);
+            }
         }
         let mut stocked = self.stocked.lock();
         for &pool in survey.stocked.iter().filter_map(|&at| pools.get(usize::from(at))) {
@@ -122,21 +139,28 @@ impl Surveys {
     /// itself, so a faulty one can't spoil the others'.
     pub fn complete(&self, looks: &Looks, pool: Pool, set: &ValidatorSet) -> bool {
         let heard = self.heard.lock();
-        let all: Option<Vec<_>> = looks.unseen.iter().map(|&partition| heard.get(&(partition, pool))).collect();
-        let Some(all) = all else { return false };
-        if all.is_empty() {
-            return looks.join_up_with(pool.0, &[]);
-        }
         set.is_quorum(|validator| {
-            let adds_nothing =
-                |own: &&Witness| own.counts(looks.since, set) && own.free.without(looks.counted).is_empty();
-            let surveys =
-                all.iter().map(|each| Some(&*each.get(&validator.card.identity).filter(adds_nothing)?.survey));
-            surveys.collect::<Option<Vec<_>>>().is_some_and(|mut surveys| {
-                surveys.sort_by_key(|survey| survey.partition);
-                looks.join_up_with(pool.0, &surveys)
-            })
+            let found = looks.found_by(&validator.card.identity, &heard, pool, set);
+            found.is_some_and(|found| found.without(looks.counted).is_empty())
         })
+    }
+
+    /// All units that the `looks` may have missed of a pool that is busy, so that no two validators find it alike. The quorum
+    /// that has found the fewest has a correct validator, whose word is all in this.
+    pub fn at_most(&self, looks: &Looks, pool: Pool, set: &ValidatorSet) -> Option<Units> {
+        let (bounds, members) = (self.bounds.lock(), set.validators.iter().map(|member| member.card.identity));
+        let mut words =
+            Vec::from_iter(members.filter_map(|one| Some((one, looks.found_by(&one, &bounds, pool, set)?))));
+        words.sort_by_cached_key(|(_, units)| units.len());
+        let (mut taken, mut all) = (BTreeSet::new(), Units::default());
+        for (validator, units) in words {
+            taken.insert(validator);
+            all = all.union(&units);
+            if set.is_quorum(|member| taken.contains(&member.card.identity)) {
+                return Some(all);
+            }
+        }
+        None
     }
 }
 
@@ -151,6 +175,12 @@ mod tests {
     const SETTLED: [Channels; 2] =
         [&[(PartitionId::listed(0), (2, 5)), (PartitionId::listed(2), (3, 0))], &[(PartitionId::listed(1), (0, 3))]];
 
+    fn four() -> ValidatorSet {
+        let card = |seed| Card::new("v".into(), "r".into(), "v:1".into(), &Secret::from_seed([seed; 32]));
+        let validators = Vec::from_iter((1..=4).map(|seed| Validator { card: card(seed), weight: 1 }));
+        ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false }
+    }
+
     /// The gateway has seen partition 0 send five transfers to partition 1 and receive two. Up to four validators survey
     /// partitions 1 and 2, for an inquiry that was sent `early` by so much.
     fn is_complete(said: &[[Channels; 2]], exhausted: &[u8], early: Duration) -> bool {
@@ -163,9 +193,7 @@ mod tests {
         exhausted: &[u8],
         early: Duration,
     ) -> bool {
-        let card = |seed| Card::new("v".into(), "r".into(), "v:1".into(), &Secret::from_seed([seed; 32]));
-        let validators = Vec::from_iter((1..=4).map(|seed| Validator { card: card(seed), weight: 1 }));
-        let set = ValidatorSet { id: SetId { ledger: 0, epoch: 0 }, validators, min_margin: 1, require_overlap: false };
+        let set = four();
         let (surveys, asked) = (Surveys::default(), Instant::now());
         let pools = ["room", "suite"].map(|name| (0, PoolDigest::of(name)));
         for (validator, both) in set.validators.iter().zip(said) {
@@ -177,6 +205,7 @@ mod tests {
                     ledger: 0,
                     dormant_in,
                     free: exhausted.iter().map(|&at| (at, Units::default())).collect(),
+                    possible: BTreeMap::new(),
                     stocked: Vec::new(),
                     channels,
                 };
@@ -207,6 +236,23 @@ mod tests {
         assert!(!is_complete(&[SETTLED; 2], &[0], Duration::ZERO));
         assert!(!is_complete(&[SETTLED; 4], &[1, 200], Duration::ZERO));
         assert!(!is_complete(&[SETTLED; 4], &[0], Duration::from_millis(1)));
+    }
+
+    #[test]
+    fn a_busy_pool_has_at_most_what_the_quorum_that_found_the_fewest_has_found() {
+        let (set, surveys, asked) = (four(), Surveys::default(), Instant::now());
+        let (pool, holder, none) = ((0, PoolDigest::of("room")), PartitionId::listed(1), &Units::default());
+        let received = &BTreeMap::new();
+        let looks = Looks { since: asked, seen: &[], unseen: &[holder], transits: &[], received, counted: none };
+        let bounds = set.validators.iter().zip(["0-99", "1", "2-3", "3-4"]).map(|(validator, units)| {
+            let ((free, stocked, channels), possible) = (Default::default(), [(0, units.parse().unwrap())].into());
+            let survey =
+                Survey { number: 0, partition: holder, ledger: 0, dormant_in: None, free, possible, stocked, channels };
+            surveys.note(validator.card.identity, (asked, &[pool]), survey);
+            surveys.at_most(&looks, pool, &set)
+        });
+        assert_eq!(Vec::from_iter(bounds), [None, None, "0-99".parse().ok(), "1-4".parse().ok()]);
+        assert!(!surveys.complete(&looks, pool, &set));
     }
 
     #[test]

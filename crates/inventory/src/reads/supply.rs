@@ -266,6 +266,13 @@ impl Inventory {
             .filter(|free| self.not_surely_booked(side, pool, now_ms).without(free).is_empty())
     }
 
+    /// A pool's units for sale, and all that might be once the recent blocks are settled or dropped.
+    pub fn possible_supply(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> Units {
+        let all =
+            |(side, pool): (&Side, _)| side.units_for_sale(pool).union(&self.not_surely_booked(side, pool, now_ms));
+        self.find_pool(ledger, pool).map(all).unwrap_or_default()
+    }
+
     pub fn has_unused_pulled_units(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
         self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.unclaimed(pool, false).is_empty())
     }

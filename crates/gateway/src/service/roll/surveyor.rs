@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use chimera_node::roll::{RollCall, SURVEY_RUNS_MAX, Survey};
+use chimera_ops::Units;
 use chimera_types::Alias;
 
 use super::hearing::{LIFE_MS, is_fresh};
@@ -68,8 +69,17 @@ fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Po
     let (app, shared, partition) = (context.replica.app(), context.shared, context.partition);
     let survey = |&ledger| {
         let own = pools.iter().filter(|(_, (own, pool))| *own == ledger && app.has_unused_pulled_units(ledger, pool));
-        let (stocked, (free, channels)) = (Vec::from_iter(own.map(|&(at, _)| at)), Default::default());
-        (!stocked.is_empty()).then_some(Survey { number, partition, ledger, dormant_in: None, free, stocked, channels })
+        let (stocked, (free, possible, channels)) = (Vec::from_iter(own.map(|&(at, _)| at)), Default::default());
+        (!stocked.is_empty()).then_some(Survey {
+            number,
+            partition,
+            ledger,
+            dormant_in: None,
+            free,
+            possible,
+            stocked,
+            channels,
+        })
     };
     let surveys = Vec::from_iter(context.ledgers().iter().filter_map(survey));
     if !surveys.is_empty() {
@@ -84,11 +94,15 @@ impl Request {
         let survey = |ledger| {
             let pools = self.pools.iter().filter_map(|(at, (own, pool))| (*own == ledger).then_some((*at, pool)));
             let mut runs_left = if context.partition.is_opened() { SURVEY_RUNS_MAX } else { 0 };
-            let free = pools.clone().filter_map(|(at, pool)| {
-                let units = app.settled_supply(ledger, pool, context.wall_ms)?;
+            let mut fit = |at, units: Units| {
                 runs_left = runs_left.checked_sub(units.runs().len())?;
                 Some((at, units))
-            });
+            };
+            let settled = |(at, pool)| fit(at, app.settled_supply(ledger, pool, context.wall_ms)?);
+            let free = BTreeMap::from_iter(pools.clone().filter_map(settled));
+            let others = pools.clone().filter(|(at, _)| !free.contains_key(at));
+            let possible = others.filter_map(|(at, pool)| fit(at, app.possible_supply(ledger, pool, context.wall_ms)));
+            let possible = possible.collect();
             let stocked = pools.filter(|(_, pool)| app.has_units_for_sale(ledger, pool));
             let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
             Survey {
@@ -96,7 +110,8 @@ impl Request {
                 partition: context.partition,
                 ledger,
                 dormant_in: self.barrier.is_none().then(|| context.replica.sets().latest(ledger).id),
-                free: free.collect(),
+                free,
+                possible,
                 stocked: stocked.map(|(at, _)| at).collect(),
                 channels: channels.map(|(peer, counts)| (peer, (counts.sent, counts.received))).collect(),
             }
