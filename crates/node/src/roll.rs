@@ -15,7 +15,7 @@ use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
     Alias, Card, Handover, Hash, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature,
-    encode,
+    ValidatorSet, encode,
 };
 
 use crate::hindrances::{Hindrances, HindrancesQuestion};
@@ -274,9 +274,33 @@ impl Outsider {
         mut read: impl FnMut(Identity, RollCall) -> Option<T>,
         are_enough: impl Fn(&BTreeMap<Identity, T>) -> bool,
     ) -> Result<BTreeMap<Identity, T>> {
+        let read = |from, message| {
+            let Message::RollCall(bytes) = message else { return None };
+            read(from, RollCall::decode(&bytes)?)
+        };
+        self.exchange(cards, (news, &Message::RollCall(question.encode())), wait_max, read, are_enough)
+    }
+
+    /// The handovers that the members of a set say have followed it. They have yet to be verified.
+    pub fn handovers_after(&mut self, set: &ValidatorSet, wait_max: Duration) -> Result<Vec<Arc<Handover>>> {
+        let cards = Vec::from_iter(set.validators.iter().map(|validator| &validator.card));
+        let question = Message::FetchSteps { after: vec![set.id], count: u16::MAX };
+        let read = |_, message| if let Message::Steps { steps, .. } = message { Some(steps) } else { None };
+        let answers = self.exchange(&cards, (None, &question), wait_max, read, |_| false)?;
+        Ok(answers.into_values().flatten().map(|step| step.handover).collect())
+    }
+
+    fn exchange<T>(
+        &mut self,
+        cards: &[&Card],
+        (news, question): (Option<&Message>, &Message),
+        wait_max: Duration,
+        mut read: impl FnMut(Identity, Message) -> Option<T>,
+        are_enough: impl Fn(&BTreeMap<Identity, T>) -> bool,
+    ) -> Result<BTreeMap<Identity, T>> {
         let endpoint = &mut self.endpoint;
         cards.iter().for_each(|card| endpoint.know(card.identity, vec![card.address.clone()]));
-        let call = Bytes::from(encode(&Message::RollCall(question.encode())));
+        let call = Bytes::from(encode(question));
         let (start, mut due, mut answers, mut events) = (Instant::now(), Duration::ZERO, BTreeMap::new(), Vec::new());
         while start.elapsed() < wait_max
             && !are_enough(&answers)
@@ -293,8 +317,7 @@ impl Outsider {
             endpoint.poll(Some(due.saturating_sub(start.elapsed())), &mut events)?;
             for event in events.drain(..) {
                 if let Event::Frame(from, frame) = event
-                    && let Ok(Message::RollCall(bytes)) = borsh::from_slice(&frame)
-                    && let Some(answer) = RollCall::decode(&bytes).and_then(|answer| read(from, answer))
+                    && let Some(answer) = borsh::from_slice(&frame).ok().and_then(|answer| read(from, answer))
                 {
                     answers.insert(from, answer);
                 }

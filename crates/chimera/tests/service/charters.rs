@@ -371,6 +371,28 @@ fn so_it_does_at_its_new_process_while_that_ledger_has_yet_to_switch_keys() {
 }
 
 #[test]
+fn a_validator_may_stop_although_its_config_names_a_ledger_that_has_never_had_it_until_that_has_its_name() {
+    let mut site = Site::generate_with(&[("a", 1, 1), ("b", 3, 3)]);
+    site.write_charter("ferry", "../keys/b", "--number 77", "ferry").ok();
+    site.install_at(".", "ferry.json").ok();
+    let listed = "[node]\nledgers = [\"ferry\", \"hotel\", \"rail\"]";
+    site.write("a.validator.toml", site.read("a.validator.toml").replace("[node]", listed));
+    site.write("../ferry.token", site.local("token add --file tokens.toml --operator ferry").ok().out);
+    site.start_all();
+    let ask = |site: &Site| site.run_at(site.api("a"), "account", "status --stop a");
+    eventually("its leave", || (ask(&site).code == 0).then_some(()));
+
+    // Another process with its name has most of the weight there.
+    site.add_gateway_with(FERRYS, "--operator-key ferry=ferry.operator.key");
+    site.add_successor("a", "next", "ferry");
+    site.start(FERRYS);
+    site.await_ready(FERRYS);
+    site.run_at(site.api(FERRYS), "ferry", "validators set --ledger ferry a=3 --card next.card.json").ok();
+    let said = ask(&site).exits(3).out;
+    assert!(said.contains("ferry"), "{said}");
+}
+
+#[test]
 fn an_operators_command_does_not_overlook_a_partner_whose_charter_it_lacks() {
     let site = site_with_a_ferry();
     allow_each_other(&site);

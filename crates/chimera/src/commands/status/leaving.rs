@@ -184,7 +184,16 @@ impl Inquiry<'_> {
         }
         let may_serve = |ledger, word: &Option<Ledgers>| word.as_ref().is_none_or(|word| word.known.contains(&ledger));
         doubts.retain(|&(ledger, _)| words.is_empty() || words.iter().any(|word| may_serve(ledger, word)));
-        objections.extend(few(doubts.into_iter().map(|(_, doubt)| doubt), "ledgers"));
+        let mut open = Vec::new();
+        for (ledger, doubt) in doubts {
+            // A config may name a ledger that has yet to take the validator on.
+            let is_named = matches!(self.leaver, Leaver::Stopping(_)) && words.iter().any(Option::is_some);
+            let has_it = |set: &_| self.card_in(set).is_some();
+            if !(is_named && successors::have_never_had(network, ledger, has_it)?) {
+                open.push(doubt);
+            }
+        }
+        objections.extend(few(open, "ledgers"));
         Ok(objections)
     }
 
