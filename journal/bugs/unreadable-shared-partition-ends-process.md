@@ -16,3 +16,5 @@
 - A folder that can't be completed from the journal, or marked in a backup. Going on would discard the journal or the mark, and the log could later pass for whole.
 
 **Test.** `a_shared_partition_that_cannot_be_read_stops_no_other_and_is_tried_again` in `node/tests/unread.rs`.
+
+The first and the last of those were [mended later](unusable-folder-ends-process.md).

@@ -15,7 +15,7 @@ use crate::handover_store::{epochs_in, file_of, first_damaged_in, read_in};
 use crate::label::{self, Age};
 use crate::node::lock_validators_disk;
 use crate::sides::{BIRTHS, Sides};
-use crate::{Config, PermitFile, files, journals, partners, read_key, read_network_of};
+use crate::{Config, PermitFile, arrears, files, journals, partners, read_key, read_network_of};
 
 /// A pass fails only if a snapshot falls into it, and those are seconds apart at the highest load.
 const PASSES_MAX: usize = 8;
@@ -62,7 +62,8 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
     on_damage.judge(find_absent(from, due, &partitions, &network)?)?;
     let mut folders = [journals::journals_in(from)?, vec![from.join(partners::FOLDER)]].concat();
     for partition in partitions {
-        folders.extend([source.store_path(partition), source.handovers_path(partition)]);
+        let store = source.store_path(partition);
+        folders.extend([arrears::journal_of(&store), store, source.handovers_path(partition)]);
     }
 
     make_copy(config, to, |partial| {
@@ -70,9 +71,10 @@ pub fn back_up(config: &Config, to: &Path, on_damage: OnDamage) -> Result<()> {
         folders.iter().try_for_each(|folder| copy_folder(folder, partial))?;
         // The validator may yet vote in partitions that the copy knows nothing of, so the first two stay behind.
         copy_files(from, partial, &[ADDITIONS, BIRTHS, label::NAME])?;
-        on_damage.judge((!copy.complete_logs()?).then(|| "a journal is damaged or missing".into()))?;
+        on_damage.judge((!copy.complete_logs(false)?).then(|| "a journal is damaged or missing".into()))?;
         on_damage.judge(find_partners_damage(partial)?)?;
         for partition in copy.partitions()? {
+            copy.pay_arrears(partition)?;
             // Until its journal was carried out, a young log may have had no file.
             on_damage.judge(find_lost_log(partial, &network, partition, &logged)?)?;
             on_damage.judge(find_damage(partial, &network, partition, &served)?)?;

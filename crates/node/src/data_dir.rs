@@ -13,6 +13,7 @@
 //! PARTITION.store/    a partition's log and snapshot, and in `owner.toml` whose they are
 //!   parties           in a gateway's, a digest of the accounts and operators whose records it has
 //! PARTITION.handovers/  its handovers, and their `owner.toml`
+//! PARTITION.owed/, PARTITION.lost  what its log must get before it is opened, if a start couldn't use its folder
 //! N.journal/          a worker's copies of what it has lately appended to its partitions' logs
 //! former/             partitions' folders that may have bookings which a recovery has lost
 //! ```
@@ -32,10 +33,12 @@ use chimera_store::{Durability, FolderLock, Store};
 use chimera_types::{Disk, HandoverStore, Hash, Identity, LedgerId, Network, PartitionId, Sets};
 use parking_lot::RwLock;
 
+use crate::arrears::{self, append_lost};
 use crate::file_names::{file_name, name_in, partition_of_file};
 use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::former::Former;
 use crate::label::{self, Age};
+use crate::shutdown::may_pass;
 use crate::{journals, owner};
 
 pub const ADDITIONS: &str = "additions";
@@ -129,12 +132,6 @@ pub(crate) fn partitions_in(folder: &Path, network: &Network) -> Result<Vec<Part
     awaiting.first().map_or(Ok(known), |store| Err(unknown(folder, store)))
 }
 
-fn append_lost(store: &Path, ledgers: Vec<LedgerId>) -> Result<()> {
-    let mut store = Store::open(store, Durability::Synced)?;
-    Record::Lost(ledgers).append_to(&mut store);
-    Ok(store.close()?)
-}
-
 /// Has `sets` adopt the handovers in a log. 0.1.0 kept them nowhere else.
 fn keep_handovers(folder: &Path, mut sets: Sets) -> Result<()> {
     let mut store = Store::open(folder, Durability::Lazy)?;
@@ -218,20 +215,20 @@ impl DataDir {
     /// Checks whose directory this is, and completes the logs of a process that was killed.
     pub fn claim(&self) -> Result<Age> {
         let age = self.check_label()?;
-        self.complete_logs().map(|_| age)
+        self.complete_logs(age == Age::Current).map(|_| age)
     }
 
-    /// Returns whether the journals were whole.
-    pub fn complete_logs(&self) -> Result<bool> {
+    /// Returns whether the journals were whole. No folder `may_wait` in a directory that older programs open, which know no [`arrears`].
+    pub fn complete_logs(&self, may_wait: bool) -> Result<bool> {
         let check = |folder: &str| match partition_of_file(&self.network(), folder.as_ref()) {
             Some(partition) => self.store(partition).map(drop),
             None => self.is_owner_of(&self.path.join(folder)).map(drop),
         };
-        let in_doubt = journals::redo(&self.path, check)?;
+        let in_doubt = journals::redo(&self.path, may_wait, check)?;
         for &trunk in &in_doubt {
             tracing::warn!("a journal or its end is lost, so its partitions' logs may lack votes. Check the disk");
             let is_its_own = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == trunk;
-            self.mark_lost_where(is_its_own)?;
+            self.mark_lost_where(may_wait, is_its_own)?;
         }
         journals::remove(&self.path).map(|()| in_doubt.is_empty())
     }
@@ -309,11 +306,23 @@ impl DataDir {
     }
 
     /// The same for these partitions, and for all that await a charter, which may be among them.
-    pub fn mark_lost_where(&self, is_in_doubt: impl Fn(&PartitionId) -> bool) -> Result<()> {
+    fn mark_lost_where(&self, may_wait: bool, is_in_doubt: impl Fn(&PartitionId) -> bool) -> Result<()> {
         let network = self.network();
         let Folders { known, awaiting } = Folders::of(&self.path, &network)?;
-        known.into_iter().filter(is_in_doubt).try_for_each(|partition| self.mark_lost(partition))?;
-        awaiting.iter().try_for_each(|store| append_lost(store, (0..LedgerId::MAX).collect()))
+        let put_off = |store: &Path, cause| match may_wait && may_pass(&cause) {
+            true => arrears::owe_mark(store).context(cause),
+            false => Err(cause),
+        };
+        for partition in known.into_iter().filter(is_in_doubt) {
+            self.mark_lost(partition).or_else(|cause| put_off(&self.store_path(partition), cause))?;
+        }
+        for store in awaiting {
+            let all = Vec::from_iter(0..LedgerId::MAX);
+            arrears::pay(&store, &all)
+                .and_then(|()| append_lost(&store, all))
+                .or_else(|cause| put_off(&store, cause))?;
+        }
+        Ok(())
     }
 
     pub fn mark_backup(&self) -> Result<()> {
@@ -324,7 +333,7 @@ impl DataDir {
     pub fn take_over_backup(&self, age: Age) -> Result<()> {
         let is_marked = self.is_backup()?;
         if is_marked || (age != Age::Current && self.is_unmarked_backup()?) {
-            self.mark_lost_where(|_| true)?;
+            self.mark_lost_where(age == Age::Current, |_| true)?;
         }
         if is_marked { self.remove(BACKUP) } else { Ok(()) }
     }
@@ -347,11 +356,15 @@ impl DataDir {
         files::remove(&self.path.join(name))
     }
 
-    /// A partition's folder, which is created if need be. One that was made for another owner is refused.
+    /// A partition's folder, which is created if need be, and gets its [`arrears`]. One that was made for another owner is refused.
     pub fn store(&self, partition: PartitionId) -> Result<PathBuf> {
         let path = self.store_path(partition);
         owner::claim(&path, &self.network(), partition, self.identity)?;
-        Ok(path)
+        self.pay_arrears(partition).map(|()| path)
+    }
+
+    pub fn pay_arrears(&self, partition: PartitionId) -> Result<()> {
+        arrears::pay(&self.store_path(partition), &self.network().ledgers_of(partition))
     }
 
     pub fn store_path(&self, partition: PartitionId) -> PathBuf {

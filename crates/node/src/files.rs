@@ -71,6 +71,21 @@ pub(crate) fn remove(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Removes a folder by way of another name, so that a crash never leaves half of it under its own.
+pub(crate) fn remove_whole(folder: &Path, spent: &Path) -> Result<()> {
+    let remove = || {
+        clear_away(spent)?;
+        std::fs::rename(folder, spent)?;
+        sync_name(spent)?;
+        clear_away(spent)
+    };
+    remove().with_context(|| format!("cannot remove {}", folder.display()))
+}
+
+pub(crate) fn clear_away(folder: &Path) -> std::io::Result<()> {
+    if folder.try_exists()? { std::fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
 pub fn read_genesis(path: &Path) -> Result<Arc<Network>> {
     let read = || Network::new(serde_json::from_str(&read_text(path)?)?).map_err(|problem| anyhow!(problem));
     read().with_context(|| format!("cannot read the genesis {}", path.display()))

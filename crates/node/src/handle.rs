@@ -71,6 +71,9 @@ impl<R> Clone for Handle<R> {
 impl<R> Handle<R> {
     /// Queues a request for a partition's hook. It never blocks.
     pub fn send(&self, partition: PartitionId, request: R) -> Result<(), Refused<R>> {
+        if self.0.setbacks.has(partition) {
+            return Err(Refused::NotRunning(request));
+        }
         let doors = self.0.doors.read().unwrap_or_else(PoisonError::into_inner);
         let Some(mailbox) = doors.get(&partition) else { return Err(Refused::NotRunning(request)) };
         mailbox.send(request)

@@ -12,9 +12,11 @@ use anyhow::{Context, Result};
 use chimera_net::{COMMON_TRUNKS, Trunk, Waker};
 use chimera_store::{Job, Journal, OsDirectory, Redo, Store};
 
+use crate::arrears;
 use crate::data_dir::names_in;
 use crate::files::{self, Existing, PRIVATE};
 use crate::mailbox::Bell;
+use crate::shutdown::may_pass;
 use crate::writes::Writes;
 
 const SUFFIX: &str = ".journal";
@@ -94,8 +96,9 @@ pub(crate) fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
 
 /// Completes the logs of a process that was killed. Returns the workers whose partitions may lack votes without showing it.
 ///
-/// `check` must refuse a folder that is somebody else's, or the journal would be spent on that one.
-pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Result<Vec<Trunk>> {
+/// `check` must refuse a folder that is somebody else's, or the journal would be spent on that one. If a folder `may_wait`
+/// and can't be used for now, the journal goes to its [`arrears`].
+pub(crate) fn redo(data_dir: &Path, may_wait: bool, check: impl Fn(&str) -> Result<()>) -> Result<Vec<Trunk>> {
     let (mut in_doubt, folders) = (Vec::new(), names_in(data_dir)?);
     for number in 0..COMMON_TRUNKS {
         let path = path_of(data_dir, number);
@@ -107,9 +110,17 @@ pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Resul
         let redo = Redo::read(journal)?;
         let present = folders.iter().filter_map(|name| name.to_str()).filter(|name| redo.concerns(name));
         let stores = BTreeSet::from_iter(present.chain(redo.stores()));
-        stores.iter().try_for_each(|name| check(name))?;
+        let put_off = |name: &str, cause| match may_wait && may_pass(&cause) {
+            true => arrears::owe_journal(&data_dir.join(name), &path).context(cause),
+            false => Err(cause),
+        };
+        let mut usable = Vec::new();
         for name in stores {
-            redo.apply(name, Arc::new(OsDirectory::in_locked(&data_dir.join(name))?))?;
+            check(name).map(|()| usable.push(name)).or_else(|cause| put_off(name, cause))?;
+        }
+        for name in usable {
+            let apply = || redo.apply(name, Arc::new(OsDirectory::in_locked(&data_dir.join(name))?));
+            apply().or_else(|cause| put_off(name, cause.into()))?;
         }
         in_doubt.extend(redo.may_lack_any.then_some(Trunk::Common(number)));
     }
@@ -119,7 +130,8 @@ pub(crate) fn redo(data_dir: &Path, check: impl Fn(&str) -> Result<()>) -> Resul
 /// Reads a store in somebody else's data directory, with what only its journals have. That takes a copy in `scratch`.
 pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
     let (data_dir, name) = store.parent().zip(store.file_name()).context("it is in no data directory")?;
-    for path in journals_in(data_dir)? {
+    let owed = arrears::journal_of(store);
+    for path in journals_in(data_dir)?.into_iter().chain(files::exists(&owed)?.then_some(owed)) {
         let redo = Redo::read(Store::open_read_only(&path)?)?;
         if let Some(name) = name.to_str().filter(|name| redo.concerns(name)) {
             chimera_store::copy_in_use(store, scratch)?;
@@ -133,17 +145,5 @@ pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
 /// For when the logs have all that the journals do.
 pub(crate) fn remove(data_dir: &Path) -> Result<()> {
     (0..COMMON_TRUNKS).try_for_each(|number| files::remove(&mark_of(data_dir, number)))?;
-    let spent = data_dir.join(SPENT);
-    for path in journals_in(data_dir)? {
-        let remove = || {
-            if spent.try_exists()? {
-                std::fs::remove_dir_all(&spent)?;
-            }
-            std::fs::rename(&path, &spent)?;
-            files::sync_name(&spent)?;
-            std::fs::remove_dir_all(&spent)
-        };
-        remove().with_context(|| format!("cannot remove {}", path.display()))?;
-    }
-    Ok(())
+    journals_in(data_dir)?.iter().try_for_each(|path| files::remove_whole(path, &data_dir.join(SPENT)))
 }

@@ -22,6 +22,10 @@ pub(crate) struct LastVotes {
     path: PathBuf,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {}, where a validator must keep its last votes", .0.display())]
+pub(crate) struct Unwritable(PathBuf);
+
 fn path_of(data_dir: &Path, network: &Network, partition: PartitionId) -> Result<PathBuf> {
     Ok(std::path::absolute(data_dir)?.with_added_extension("votes").join(file_name(network, partition, "")))
 }
@@ -80,7 +84,7 @@ impl LastVotes {
         file.write_all_at(bytes, 0).map(|()| file)
     }
 
-    fn failure(&self) -> String {
-        format!("cannot write {}, where a validator must keep its last votes", self.path.display())
+    fn failure(&self) -> Unwritable {
+        Unwritable(self.path.clone())
     }
 }

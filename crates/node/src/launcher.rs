@@ -16,6 +16,7 @@ use crate::contacts::Contacts;
 use crate::data_dir::DataDir;
 use crate::duties::Duties;
 use crate::handle::Shared;
+use crate::last_votes::Unwritable;
 use crate::lookout::SharedLookout;
 use crate::mailbox::{Bell, Mailbox};
 use crate::partition::Partition;
@@ -192,18 +193,32 @@ impl<H: Hook> Launcher<H> {
         if started.contains_key(&partition) || self.shared.shutdown.has_ended() {
             return Ok(());
         }
-        let endpoint = self.porch(partition).is_none().then(|| self.transport.endpoint(Trunk::Own(partition)));
-        let failed = || format!("cannot start partition {}", self.shared.network().partition_name(partition));
-        let (endpoint, mailbox) = (endpoint.transpose().with_context(failed)?, Arc::new(Mailbox::new(partition)));
+        let (endpoint, mailbox) = (self.own_endpoint(partition)?, Arc::new(Mailbox::new(partition)));
         started.insert(partition, mailbox.clone());
         self.open((partition, birth), mailbox, endpoint);
         Ok(())
     }
 
+    /// Only a base chain has one.
+    fn own_endpoint(&self, partition: PartitionId) -> Result<Option<Endpoint>> {
+        let endpoint = self.porch(partition).is_none().then(|| self.transport.endpoint(Trunk::Own(partition)));
+        let failed = || format!("cannot start partition {}", self.shared.network().partition_name(partition));
+        endpoint.transpose().with_context(failed)
+    }
+
     pub fn retry_setbacks(self: &Arc<Self>, now: Instant) {
         for (partition, birth) in self.shared.setbacks.take_due(now) {
-            self.open((partition, birth), lock(&self.started)[&partition].clone(), None);
+            match self.own_endpoint(partition) {
+                Ok(endpoint) => self.open((partition, birth), lock(&self.started)[&partition].clone(), endpoint),
+                Err(cause) => self.shared.setbacks.note((partition, birth), &cause, Duration::ZERO),
+            }
         }
+    }
+
+    /// All else depends on the base chains, so a process that can open none has nothing to serve.
+    fn may_run_a_base_chain(&self) -> bool {
+        let (duties, failed) = (self.shared.duties(), self.shared.setbacks.causes());
+        duties.allowed.iter().any(|&id| self.porch(id).is_none() && self.is_wanted(id) && !failed.contains_key(&id))
     }
 
     fn open(
@@ -222,12 +237,15 @@ impl<H: Hook> Launcher<H> {
             if shared.shutdown.has_ended() {
                 return Ok(());
             }
-            // An upgrade waits for every listed partition, and the others depend on a base chain.
-            let can_wait = endpoint.is_none() && lock(&launcher.upgrade).0.is_empty();
+            // An upgrade waits for every listed partition.
+            let can_wait = lock(&launcher.upgrade).0.is_empty();
             let opened = match Partition::open(launcher.clone(), (partition, birth), mailbox) {
-                Err(cause) if (partition.is_opened() || (can_wait && may_pass(&cause))) && !is_failed_io(&cause) => {
+                Err(cause) if (partition.is_opened() && !is_failed_io(&cause)) || (can_wait && may_pass(&cause)) => {
+                    // The next attempt makes another.
+                    let is_base_chain = endpoint.map(drop).is_some();
                     shared.setbacks.note((partition, birth), &cause, began.elapsed());
-                    return Ok(());
+                    let is_set_up_wrongly = || cause.is::<Unwritable>() || !launcher.may_run_a_base_chain();
+                    return if is_base_chain && is_set_up_wrongly() { Err(cause) } else { Ok(()) };
                 }
                 opened => opened?,
             };

@@ -6,6 +6,7 @@
 
 mod accuser;
 mod additions;
+mod arrears;
 mod backup;
 mod births;
 mod census;

@@ -1,8 +1,8 @@
 //! The partitions whose logs a process has failed to open, and tries again.
 //!
 //! Clients and partners decide which partitions open by themselves, and a base chain names those again at each start. So a
-//! failure there must not end the process, and nor does a refused read in any other shared partition.
-//! Until it passes, the process is as if down in that partition alone.
+//! failure there must not end the process, and nor does a refused read in any other partition.
+//! Until it passes, the process is as if down in that partition alone, or for a base chain in that ledger.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -30,6 +30,10 @@ impl Setbacks {
     pub fn note(&self, (partition, birth): (PartitionId, Birth), cause: &anyhow::Error, spent: Duration) {
         let retry_at = Some(Instant::now() + PAUSE_MIN.max(spent * PAUSES_PER_ATTEMPT));
         self.0.lock().insert(partition, Setback { cause: format!("{cause:#}"), birth, retry_at });
+    }
+
+    pub fn has(&self, partition: PartitionId) -> bool {
+        self.0.lock().contains_key(&partition)
     }
 
     pub fn clear(&self, partition: PartitionId) {

@@ -21,11 +21,12 @@ pub(crate) fn is_failed_io(error: &anyhow::Error) -> bool {
 
 /// Whether the system has only refused something, as for a lack of permission or memory. Another attempt may succeed.
 pub(crate) fn may_pass(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| {
-        cause.is::<std::io::Error>()
-            || matches!(cause.downcast_ref(), Some(StoreError::Unavailable { .. }))
-            || matches!(cause.downcast_ref(), Some(OpenError::Unread(_)))
-    })
+    !is_failed_io(error)
+        && error.chain().any(|cause| {
+            cause.is::<std::io::Error>()
+                || matches!(cause.downcast_ref(), Some(StoreError::Unavailable { .. }))
+                || matches!(cause.downcast_ref(), Some(OpenError::Unread(_)))
+        })
 }
 
 #[derive(Clone)]

@@ -167,8 +167,8 @@ fn a_validator_that_cannot_do_without_a_damaged_record_repairs_it_and_goes_on() 
     cluster.stop(0);
 }
 
-#[test]
-fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noticed() {
+/// Copies of a lone validator's disk at a crash, when only its journal had the booking `a`. Only the first one's journal is whole.
+fn crashed() -> (Cluster, [PathBuf; 4]) {
     let mut cluster = Cluster::running(&[0], &[0]);
     // While the test keeps a job to itself, the partition's own files get nothing.
     let mut kept = None;
@@ -198,6 +198,41 @@ fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noti
     files.filter(|path| path.extension().unwrap() == "log").for_each(|path| std::fs::remove_file(path).unwrap());
     copies[2..].iter().for_each(|copy| std::fs::remove_dir_all(copy.join("2.journal")).unwrap());
     std::fs::create_dir(copies[2].join("2.journal")).unwrap();
+    (cluster, copies)
+}
+
+#[test]
+fn a_folder_that_cannot_be_completed_after_a_crash_stops_no_other_and_gets_its_due_later() {
+    let (mut cluster, copies) = crashed();
+    for (data_dir, is_whole) in copies.into_iter().zip([true, false, false, false]) {
+        let unreadable = Unreadable::new(data_dir.join("hotel+rail.store/owner.toml"));
+        let config = chimera_node::Config { data_dir, ..cluster.config(0) };
+        for _ in 0..2 {
+            cluster.start_with(0, &config);
+            cluster.wait_setback(0, BOTH);
+            cluster.wait_ready(0, HOTEL);
+            cluster.stop(0);
+        }
+        drop(unreadable);
+        let backup = config.data_dir.with_extension("backup");
+        if is_whole {
+            chimera_node::back_up(&config, &backup, chimera_node::OnDamage::Fail).unwrap();
+            cluster.start_with(0, &chimera_node::Config { data_dir: backup, ..config.clone() });
+            assert_eq!(cluster.ask(0, BOTH, |replica| is_booked(replica, "a")), Some(true));
+            cluster.stop(0);
+        }
+        cluster.start_with(0, &config);
+        let found = cluster.ask(0, BOTH, |replica| (is_booked(replica, "a"), replica.is_lost(0)));
+        assert_eq!(found, Some((is_whole, !is_whole)));
+        cluster.stop(0);
+        assert!(["owed", "lost"].iter().all(|due| !config.data_dir.join(format!("hotel+rail.{due}")).exists()));
+    }
+}
+
+#[test]
+fn a_booking_that_only_the_journal_has_survives_a_crash_and_damage_there_is_noticed() {
+    let (mut cluster, copies) = crashed();
+    let live = cluster.config(0);
     // The copies have no last votes, which would show the loss too.
     for (data_dir, is_whole) in copies.into_iter().zip([true, false, false, false]) {
         cluster.start_with(0, &chimera_node::Config { data_dir, ..live.clone() });

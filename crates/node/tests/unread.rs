@@ -73,38 +73,43 @@ fn a_replica_opens_on_all_of_its_log_or_not_at_all() {
     }
 }
 
-/// A link to itself can't be read, even by root.
 #[test]
 fn a_small_file_that_cannot_be_read_ends_the_start_and_is_not_replaced() {
     let cluster = stopped();
     let config = cluster.config(0);
-    for name in ["node.toml", "additions", "hotel.store/owner.toml", "hotel.handovers"] {
-        let (path, kept) = (config.data_dir.join(name), cluster.dir.path().join("kept"));
-        let was_there = std::fs::rename(&path, &kept).is_ok();
-        std::os::unix::fs::symlink(&path, &path).unwrap();
+    let base_chains =
+        ["store/owner.toml", "handovers"].map(|file| vec![format!("hotel.{file}"), format!("rail.{file}")]);
+    for names in [vec!["node.toml".into()], vec!["additions".into()]].into_iter().chain(base_chains) {
+        let _unreadable = Vec::from_iter(names.iter().map(|name| Unreadable::new(config.data_dir.join(name))));
         let ended = Node::start(&config, Role::Validator, |_, _| Runner).and_then(|node| {
-            eventually(name, || node.handle().has_ended());
+            eventually(&names[0], || node.handle().has_ended());
             node.handle().wait()
         });
         let error = ended.unwrap_err();
         assert!(format!("{error:#}").contains("levels of symbolic links") && !error.is::<DiskFailure>(), "{error:#}");
-        std::fs::remove_file(&path).unwrap();
-        was_there.then(|| std::fs::rename(&kept, &path).unwrap());
     }
 }
 
 #[test]
 fn a_shared_partition_that_cannot_be_read_stops_no_other_and_is_tried_again() {
     let mut cluster = stopped();
-    let (path, kept) = (cluster.config(0).data_dir.join("hotel+rail.handovers"), cluster.dir.path().join("kept"));
-    let was_there = std::fs::rename(&path, &kept).is_ok();
-    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let unreadable = Unreadable::new(cluster.config(0).data_dir.join("hotel+rail.handovers"));
     cluster.start(0);
-    let node = cluster.nodes[&0].handle();
-    eventually("the setback", || node.has_ended() || node.setbacks().contains_key(&BOTH));
-    assert!(!node.has_ended());
+    cluster.wait_setback(0, BOTH);
     cluster.wait_ready(0, HOTEL);
-    std::fs::remove_file(&path).unwrap();
-    was_there.then(|| std::fs::rename(&kept, &path).unwrap());
+    drop(unreadable);
     cluster.wait_booked(0, "a");
+}
+
+#[test]
+fn a_base_chain_that_cannot_be_read_stops_no_other_ledger_and_is_tried_again() {
+    let mut cluster = stopped();
+    let unreadable = Unreadable::new(cluster.config(0).data_dir.join("hotel.store/owner.toml"));
+    [0, GATEWAY].into_iter().for_each(|number| cluster.start(number));
+    cluster.wait_setback(0, HOTEL);
+    cluster.wait_ready(GATEWAY, RAIL);
+    cluster.stock("rail", "q");
+    drop(unreadable);
+    cluster.wait_ready(GATEWAY, HOTEL);
+    cluster.stock("hotel", "q");
 }

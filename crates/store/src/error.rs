@@ -24,7 +24,9 @@ impl StoreError {
     pub fn io(directory: String, action: &'static str, cause: io::Error) -> StoreError {
         match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full { directory },
-            _ if lacks_descriptors(&cause) => StoreError::Unavailable { directory, action, cause: cause.to_string() },
+            kind if kind == io::ErrorKind::PermissionDenied || lacks_descriptors(&cause) => {
+                StoreError::Unavailable { directory, action, cause: cause.to_string() }
+            }
             _ => StoreError::Io { directory, action, cause: cause.to_string() },
         }
     }

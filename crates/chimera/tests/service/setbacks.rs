@@ -1,6 +1,9 @@
 //! A partition that opens by itself ends no process, whatever its name or its folder.
 
+use std::io::Write;
+
 use rustix::process::Signal;
+use serde_json::json;
 
 use crate::common::eventually;
 use crate::site::*;
@@ -30,6 +33,27 @@ fn a_partition_with_the_longest_name_opens_and_one_that_cannot_be_opened_stops_n
     site.write(owner, own);
     stock(&site, "third", &ledgers.join("+"));
     eventually("the trouble's end", || (!is_stalled()?).then_some(()));
+}
+
+#[test]
+fn a_gateway_answers_a_first_booking_that_needs_a_base_chain_which_it_cannot_open() {
+    let mut site = Site::generate_for("air,bus,hotel,rail", &[("a", "1,1,1,1".into())]);
+    site.start_all();
+    site.kill(GATEWAY);
+    let owner = site.path("data/gateway/hotel.store/owner.toml");
+    std::fs::remove_file(&owner).unwrap();
+    std::os::unix::fs::symlink(&owner, &owner).unwrap();
+    site.start(GATEWAY);
+    site.await_log(GATEWAY, "and keeps trying");
+    site.write("stock.csv", "ledger,pool,units,partition\nair,seat,0-9,air");
+    site.run("air", "stock import stock.csv").ok();
+
+    let legs = ["air", "hotel"].map(|ledger| json!({"ledger": ledger, "pools": ["seat"], "count": 1}));
+    let body = json!({"op": "book", "key": "k", "legs": legs, "wait_ms": 1_000}).to_string();
+    let (mut socket, head) = (site.connect(GATEWAY).unwrap(), site.head("POST", "/v1/ops"));
+    write!(socket, "{head}connection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let said = answer(socket).expect("an answer").1;
+    assert!(said.contains("behind") || said.contains("pending"), "{said}");
 }
 
 #[test]

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use chimera_types::{LedgerId, Network, PartitionId};
 
-use super::Router;
+use super::{Job, Router};
+use crate::reply::Outbox;
 use crate::status::{TroubleKind, few};
 use crate::troubles::{self, Logger};
 
@@ -24,6 +25,7 @@ pub async fn watch(router: Arc<Router>) {
         tokio::time::sleep(WATCH_INTERVAL).await;
         logger.log_changes(&router.shared);
         router.mark_hung(&mut hung);
+        router.answer_for_unopened();
         router.review_parked();
         if !router.has_caught_up.load(Relaxed) {
             _ = router.readiness();
@@ -35,6 +37,15 @@ impl Router {
     fn mark_hung(&self, marked: &mut BTreeSet<PartitionId>) {
         let before = std::mem::replace(marked, troubles::hung(&self.shared));
         before.union(marked).for_each(|id| self.route(*id).hangs.store(marked.contains(id), Relaxed));
+    }
+
+    /// Jobs may have come before a partition's log failed to open. The next one takes them all back.
+    fn answer_for_unopened(&self) {
+        let mut outbox = Outbox::default();
+        for partition in self.shared.node().into_iter().flat_map(|node| node.setbacks().into_keys()) {
+            self.send(partition, &mut vec![Job::Hangup], &mut outbox);
+        }
+        outbox.flush();
     }
 
     /// The error says why it isn't ready.

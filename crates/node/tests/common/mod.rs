@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -226,8 +227,33 @@ impl Cluster {
     }
 
     #[track_caller]
+    pub fn wait_setback(&self, number: u8, partition: PartitionId) {
+        let node = self.nodes[&number].handle();
+        eventually("the setback", || node.has_ended() || node.setbacks().contains_key(&partition));
+        assert!(!node.has_ended());
+    }
+
+    #[track_caller]
     pub fn wait_ready(&self, number: u8, partition: PartitionId) {
         self.wait(number, partition, |replica| replica.status().ledgers.iter().all(|ledger| ledger.ready));
+    }
+}
+
+/// Until it is dropped, a file or folder is a link to itself. That can't be read, even by root.
+pub struct Unreadable(PathBuf);
+
+impl Unreadable {
+    pub fn new(path: PathBuf) -> Unreadable {
+        let _ = std::fs::rename(&path, path.with_added_extension("kept"));
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        Unreadable(path)
+    }
+}
+
+impl Drop for Unreadable {
+    fn drop(&mut self) {
+        std::fs::remove_file(&self.0).unwrap();
+        let _ = std::fs::rename(self.0.with_added_extension("kept"), &self.0);
     }
 }
 
