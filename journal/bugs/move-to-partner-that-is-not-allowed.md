@@ -15,3 +15,5 @@ My first version let a repeat pass unchecked while an earlier attempt was under 
 **Cost.** Each move between shared partitions visits the base chain's thread. A leaving at another gateway can overtake the check, and the units then go home as if the move had come first.
 
 **Tests.** `a_move_between_siblings_is_refused_unless_the_ledger_allows_the_destinations_partners` and `a_move_from_a_sibling_opens_no_side_with_a_ledger_that_the_base_chain_has_never_allowed`.
+
+The script `early-move-of-0.4.0-bars-partner` shows what isn't mended.

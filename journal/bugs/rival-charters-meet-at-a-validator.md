@@ -17,3 +17,5 @@
 **Cost.** A consent to a new charter takes a read barrier and a call to the validators, and gets `partition_unavailable` rather than `pending` while too few answer. A validator answers only the operator's key, but one that has yet to join can't know the present key. So between naming a ledger in its config and joining it, it tells anybody whether a name or number is taken.
 
 **Tests.** `chimera/tests/service/hindrances.rs`, and `one_quorum_must_take_the_new_charter_and_all_earlier_ones_that_had_one`.
+
+The script `rival-consents-stop-partition` shows the race that remains.

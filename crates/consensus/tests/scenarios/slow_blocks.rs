@@ -76,6 +76,36 @@ fn a_ledger_whose_partner_is_dark_forgets_the_stalls_of_its_leaders() {
     }
 }
 
+/// A known issue. Two leaders' pauses look like slow blocks, and only a steady leader shows that those are over.
+#[test]
+#[should_panic(expected = "it waits for twice the pause")]
+fn a_ledger_soon_goes_solo_although_two_of_its_leaders_have_just_been_paused() {
+    let mut cluster = Cluster::new(0..4, 0..8);
+    let work = |cluster: &mut Cluster, ms: u64| {
+        for _ in 0..ms / 250 {
+            cluster.submit(Command::Bundle(cluster.clock().wall_ms));
+            cluster.run(250);
+        }
+    };
+    cluster.run(3_000);
+    cluster.kill(0);
+    for _ in 0..2 {
+        work(&mut cluster, 250);
+        let leader = cluster.leader();
+        let paused = cluster.suspend(leader);
+        cluster.cut.insert(leader);
+        work(&mut cluster, 3_000);
+        cluster.run(12_000);
+        cluster.cut.clear();
+        cluster.resume(leader, paused);
+        work(&mut cluster, 500);
+    }
+    (4..8).for_each(|index| cluster.kill(index));
+    let own = cluster.submit(Command::Own(A, 0));
+    cluster.run(10_000);
+    assert!(cluster.proven(&own).is_some(), "it waits for twice the pause");
+}
+
 #[test]
 fn a_restarted_validator_soon_votes_again_although_every_turn_is_late() {
     let mut cluster = Cluster::base_chain(0..4);

@@ -119,6 +119,21 @@ fn a_revocation_that_needs_no_order_does_not_wait_behind_one_that_does() {
     }
 }
 
+/// A known issue. A gateway is told only how many orders each block has added.
+#[test]
+#[should_panic(expected = "it waits for the other")]
+fn nor_does_it_if_both_come_in_one_block() {
+    let mut world = World::stocked();
+    world.stock("hotel", "suite", "0-1", "hotel+rail");
+    world.send(trip("a", 1));
+    split(world.main(), HOTEL, &[amend("cancel", "c", "a")]);
+    let revoke = |pool| json!({"op": "revoke", "key": pool, "ledger": "hotel", "pools": [pool], "reason": "fire"});
+    assert_eq!(world.order(revoke("room")).reason, None);
+    send_alone(&mut world, revoke("suite"));
+    let (app, base) = (&world.main().app, NETWORK.base_chain(HOTEL));
+    assert_eq!(app.orders_by(HOTEL, 0, (base, app.channel(HOTEL, base).received)), Some(0), "it waits for the other");
+}
+
 #[test]
 fn a_large_side_leaves_in_steps_that_a_restored_replica_goes_on_with() {
     let (mut world, pools) = (World::new(1), ["a", "b", "c", "d"]);
