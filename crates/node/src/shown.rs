@@ -24,13 +24,18 @@ use crate::{Config, Handle, Replica, data_dir, journals, read_checkpoint_for, re
 const HANDOVERS_PER_ANSWER: usize = 16;
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
+type Place = (PartitionId, LedgerId);
+type Openings = BTreeMap<Place, Arc<Handover>>;
+
 pub struct Shown {
     pub network: Arc<Network>,
     /// The one that is recovered.
     pub ledger: LedgerId,
     pub lineages: Lineages,
     /// Only those of `ledger` may be unsigned.
-    openings: BTreeMap<(PartitionId, LedgerId), Arc<Handover>>,
+    openings: Openings,
+    /// Those under which a validator or an archive has blocks. Gateways and certificates have only evidence.
+    in_use: Openings,
     /// The validators that have answered, each with the sides that it has.
     told: BTreeMap<Identity, BTreeSet<PartitionId>>,
     secret: Secret,
@@ -41,6 +46,10 @@ pub struct Shown {
 /// What a validator signs, so that `caller` may ask in its name.
 fn warrant(ledger: LedgerId, caller: Identity) -> Hash {
     Hash::of("chimera/4/sides-question", &(ledger, caller))
+}
+
+fn of_side(all: &Openings, side: PartitionId) -> impl Iterator<Item = (Place, Arc<Handover>)> {
+    all.range((side, 0)..=(side, LedgerId::MAX)).map(|(&place, one)| (place, one.clone()))
 }
 
 fn page(sets: &Sets, known: SetId) -> Vec<Arc<Handover>> {
@@ -64,6 +73,7 @@ impl Shown {
             ledger,
             lineages,
             openings: BTreeMap::new(),
+            in_use: BTreeMap::new(),
             told: BTreeMap::new(),
             secret: read_key(&config.key)?,
             data_dir: config.data_dir.clone(),
@@ -87,7 +97,7 @@ impl Shown {
     }
 
     pub fn openings_in(&self, partition: PartitionId) -> Vec<Arc<Handover>> {
-        self.openings.range((partition, 0)..=(partition, LedgerId::MAX)).map(|(_, one)| one.clone()).collect()
+        of_side(&self.openings, partition).map(|(_, one)| one).collect()
     }
 
     /// The openings of these partitions, after the base handovers that prove them.
@@ -125,6 +135,15 @@ impl Shown {
             && let Some(set) = self.lineages.get(&self.network, first)
         {
             self.openings.entry((partition, self.ledger)).or_insert_with(|| Handover::opening(partition, set).into());
+        }
+    }
+
+    /// Takes a side whose opening an earlier recovery has lost as opened anew by this set, unless its chain is still in use.
+    pub fn open_anew(&mut self, side: PartitionId, first: SetId) {
+        if self.in_use.get(&(side, self.ledger)).is_none_or(|own| own.set.id == first) {
+            self.openings.retain(|(at, _), _| *at != side);
+            self.openings.extend(of_side(&self.in_use, side));
+            self.presume(side, first);
         }
     }
 
@@ -167,6 +186,9 @@ impl Shown {
                 _ => {}
             }
         }
+        if !data_dir::is_mirror(path)? {
+            self.in_use.extend(of_side(&self.openings, partition));
+        }
         store.check().map_err(anyhow::Error::msg)
     }
 
@@ -193,6 +215,7 @@ impl Shown {
                 self.take(set.map(|set| Handover { decision, ..Handover::opening(partition, set) }.into()));
             }
         }
+        self.in_use = self.openings.clone();
         Ok(silent)
     }
 

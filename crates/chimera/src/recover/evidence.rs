@@ -141,7 +141,9 @@ impl Source {
             else {
                 continue;
             };
-            let kept = runner.on(partition, move |replica, _| replica.app().whole_up_to(edge))?.context(GONE)?;
+            let kept = runner
+                .on(partition, move |replica, _| replica.app().whole_up_to(edge, replica.sets()))?
+                .context(GONE)?;
             let (dossier, troubles) = read_gateways_store(store, (network, partition), kept)?;
             remarks.extend(troubles);
             dossiers.push((partition, dossier));

@@ -245,6 +245,12 @@ impl Plan {
         Hash::of("chimera/1/recovery-plan", self)
     }
 
+    /// Whether every chain has its quorum, but for the sides that the plan takes in.
+    pub fn finds_ledger_running(&self) -> bool {
+        let new = BTreeSet::from_iter(self.parts.values().flat_map(|part| &part.repair.amends.sides).map(|own| own.0));
+        self.parts.iter().all(|(partition, part)| !part.is_stuck() || new.contains(partition))
+    }
+
     pub fn recovery(&self, partition: PartitionId) -> Recovery {
         let Part { anchor, mut repair, next_set, loss, .. } = self.parts[&partition].clone();
         repair.amends.tail = repair.withdraw_all.then(|| Tail {

@@ -11,7 +11,7 @@ use chimera_node::Shown;
 use chimera_types::{LedgerId, PartitionId, SetId};
 
 use super::evidence::Source;
-use super::plan::LACKS_CHARTER;
+use super::plan::{LACKS_CHARTER, Part};
 
 /// Asks every ledger, and reads this stopped validator's disk and the sources. Also returns the ledgers that haven't told.
 pub fn collect(config: &Path, ledger: LedgerId, sources: &[Source]) -> Result<(Shown, BTreeSet<LedgerId>)> {
@@ -33,6 +33,13 @@ pub fn due(shown: &Shown, anchor: &Anchor, base: &Census) -> BTreeMap<PartitionI
     // No lost block was of an earlier epoch, so the leaked keys of one can't add a side that nobody could sign for.
     let oldest = base.set.id.epoch.saturating_sub((anchor.sure < anchor.height).into());
     shown.sides().filter(|(_, first)| first.epoch >= oldest).chain(base.sides()).collect()
+}
+
+/// Has the present set open the sides that an earlier recovery has lost, so that evidence can bring their bookings back.
+pub fn open_lost_ones(shown: &mut Shown, part: &Part, base: &Census) {
+    let due = due(shown, &part.anchor, base);
+    let lost = Vec::from_iter(shown.sides().map(|(side, _)| side).filter(|side| !due.contains_key(side)));
+    lost.into_iter().for_each(|side| shown.open_anew(side, part.set.id));
 }
 
 /// `needed` are the ledgers that may share a side with this one, and have bundles there of which nobody else knows.

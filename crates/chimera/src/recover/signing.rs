@@ -123,7 +123,7 @@ pub fn sign(path: &Path, config: &Path, out: &Path, abandon: bool) -> Result<()>
         runner.canvass(&opened)?;
     }
     let (mut headers, base_operators) = (Vec::new(), runner.operators_on_base_chain(ledger)?);
-    if plan.parts.values().all(|part| !part.is_stuck()) {
+    if plan.finds_ledger_running() {
         halt_for_late_evidence(&runner, &file, &base_operators)?;
         runner.stop()?;
         bail!(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::witnesses::{Loss, Stride, Testimony, is_in_every_quorum, is_quorum};
 use chimera_gateway::ValidatorConfig;
-use chimera_inventory::{Audit, Census, Facts, Refutation, Repair, Restoration};
+use chimera_inventory::{Audit, Census, Refutation, Repair, Restoration};
 use chimera_node::{Existing, Replica, Shown, read_network_of};
 use chimera_types::{
     BLOCK_BYTES_MAX, Handover, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, ValidatorSet, encode,
@@ -223,14 +223,14 @@ fn audit(
 /// Returns the validator's findings, the partitions that it has none for, and the base chain's sets.
 fn survey(
     runner: &Runner,
-    shown: &Shown,
+    shown: &mut Shown,
     without: &[String],
     may_give_up: bool,
     handovers: &[Arc<Handover>],
     corrections @ (refutations, trusts_witnesses): (&Refutations, bool),
 ) -> Result<(Findings, Vec<PartitionId>, Sets)> {
     let (ledger, me, base) = (shown.ledger, runner.identity, runner.network.base_chain(shown.ledger));
-    let find = |&partition: &PartitionId| {
+    let find = |shown: &Shown, &partition: &PartitionId| {
         // Blocks that are on their way are waited for, as in any plan.
         let has_all = move |replica: &mut Replica, _: &Canvasser| {
             let may_do_without = may_give_up || replica.anchor_past_handovers(ledger).is_some();
@@ -249,20 +249,25 @@ fn survey(
         }
         Ok(finding)
     };
-    let find_all = |partitions: &[PartitionId]| {
+    let find_all = |shown: &Shown, partitions: &[PartitionId]| {
         runner.take_handovers(partitions, handovers)?;
         runner.canvass(partitions)?;
-        let found = partitions.iter().zip(side_by_side(partitions, find)?);
+        let found = partitions.iter().zip(side_by_side(partitions, |partition| find(shown, partition))?);
         anyhow::Ok(Findings::from_iter(found.filter_map(|(&partition, finding)| Some((partition, finding?)))))
     };
     let mut partitions = runner.partitions_of(ledger)?;
-    let mut findings = find_all(&partitions)?;
+    let mut findings = find_all(shown, &partitions)?;
     let opened = match findings.get(&base) {
-        Some(Finding { part, census, .. }) => sides::due(shown, &part.anchor, census),
+        Some(Finding { part, census, .. }) => {
+            if runner.on(base, |replica, _| replica.app().has_been_cut())? {
+                sides::open_lost_ones(shown, part, census);
+            }
+            sides::due(shown, &part.anchor, census)
+        }
         None => runner.decided_sides(ledger)?,
     };
     runner.run_sides(&opened, shown)?;
-    for (side, mut finding) in find_all(&Vec::from_iter(opened.keys().copied()))? {
+    for (side, mut finding) in find_all(shown, &Vec::from_iter(opened.keys().copied()))? {
         // One that has lost the base chain may be unable to fetch the blocks that would start its sides.
         if let Some(Finding { part, unheard, .. }) = findings.get(&base) {
             let is_lost =
@@ -279,6 +284,16 @@ fn survey(
     }
     partitions.retain(|partition| !findings.contains_key(partition));
     Ok((findings, partitions, runner.on(base, |replica, _| replica.sets().clone())?))
+}
+
+/// Whether the evidence proves a booking that an earlier recovery has lost. One in a side that the base chain's witnesses
+/// don't know can be of no later loss.
+fn is_late(findings: &Findings, base: PartitionId, facts: &AllFacts) -> bool {
+    let home = findings.get(&base).filter(|home| home.part.is_witnessed());
+    let is_unknown = |at: PartitionId| home.is_some_and(|home| home.census.sides().all(|(side, _)| side != at));
+    facts
+        .iter()
+        .any(|(&at, own)| own.has_late_booking() || (at.is_opened() && is_unknown(at) && own.has_lost_booking()))
 }
 
 /// The ledgers that may have bundles with this one which no canvass would find.
@@ -311,7 +326,7 @@ pub fn plan(
     let sources = evidence.iter().map(|path| Source::find(path)).collect::<Result<Vec<_>>>()?;
     let network = read_network_of(&ValidatorConfig::read(config)?.node)?;
     let ledger = network.ledger_named(name).with_context(|| format!("the network has no ledger {name:?}"))?;
-    let (shown, silent) = sides::collect(config, ledger, &sources)?;
+    let (mut shown, silent) = sides::collect(config, ledger, &sources)?;
     sources.iter().try_for_each(|source| source.give_blocks_to(config, &shown))?;
     let own = shown.lineages.of(&network, ledger).tail(usize::MAX).into_iter().map(|step| step.handover);
     let handovers = Vec::from_iter(own.chain(sources.iter().flat_map(Source::handovers)));
@@ -319,7 +334,7 @@ pub fn plan(
     let (base, mut refutations, mut trusts_witnesses) = (network.base_chain(ledger), Refutations::new(), true);
     // But for one, each further round keeps fewer blocks or trusts fewer witnesses.
     let ((mut findings, unseen, base_sets), (evidence, facts, worth)) = loop {
-        let found = survey(&runner, &shown, without, may_give_up, &handovers, (&refutations, trusts_witnesses))?;
+        let found = survey(&runner, &mut shown, without, may_give_up, &handovers, (&refutations, trusts_witnesses))?;
         if !has_replayed && found.0.values().any(|finding| finding.trails_partner) {
             runner.stop()?;
             (runner, has_replayed) = (Runner::start(config)?, true);
@@ -330,7 +345,7 @@ pub fn plan(
         let shown = parts().map(|(&partition, part)| (partition, part, gathered.1[&partition].refutation));
         let refuted = Vec::from_iter(shown.filter(|(_, part, refutation)| part.is_refuted_by(*refutation)));
         // Its units may be on sale anywhere, so all go off sale as if no disk were intact.
-        if trusts_witnesses && parts().any(|(at, part)| part.is_witnessed() && gathered.1[at].has_late_booking()) {
+        if trusts_witnesses && parts().any(|(_, part)| part.is_witnessed()) && is_late(&found.0, base, &gathered.1) {
             println!(
                 "The evidence proves bookings that an earlier recovery has lost, so the plan counts on no witness.\n"
             );
@@ -373,7 +388,7 @@ pub fn plan(
     let answers = |finding: &Finding| is_quorum(&finding.part.set, |validator| !unheard.contains(validator));
     ensure!(findings.values().all(answers), "no quorum of {name} answers; start its validators first");
     ensure!(
-        findings.values().any(|finding| finding.part.is_stuck()) || facts.values().any(Facts::has_late_booking),
+        findings.values().any(|finding| finding.part.is_stuck()) || is_late(&findings, base, &facts),
         "a quorum of {name} has intact disks, so it needs no recovery"
     );
     if !is_preliminary {
@@ -410,7 +425,7 @@ pub fn plan(
     };
     plan.write_lists(out)?;
     plan.print(&network);
-    if plan.parts.values().all(|part| !part.is_stuck()) {
+    if plan.finds_ledger_running() {
         println!(
             "\nThe ledger still has a quorum. Signing this plan only brings it to rest, and a second one recovers it."
         );

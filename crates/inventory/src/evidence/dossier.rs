@@ -10,6 +10,7 @@ use chimera_ops::{Operation, Outcome, Salt, claimed_leaf};
 use chimera_types::{Hash, Header, Height, LedgerId, Manifest, Network, Proof, Quorum, SetId, Sets};
 
 use crate::channels::heads::Heads;
+use crate::policy::rewinds::Beginning;
 
 /// How far a kept chain needs no evidence.
 #[derive(Clone, Copy, Default)]
@@ -18,6 +19,22 @@ pub struct Whole {
     pub height: Height,
     /// Whether the chain still knows how many pools it had there. If not, the evidence must number them itself.
     pub knows_pools: bool,
+    /// All blocks of an earlier opening are lost.
+    pub(super) opening: Opening,
+}
+
+/// Where the kept side begins.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Opening {
+    pub ledger: LedgerId,
+    pub beginning: Beginning,
+}
+
+impl Opening {
+    /// Whether a block is of an earlier opening, which a recovery has lost.
+    pub fn follows(&self, Header { draft, .. }: &Header) -> bool {
+        draft.link(self.ledger).is_some_and(|link| self.beginning.follows(link.set.epoch, draft.time_ms))
+    }
 }
 
 /// A certificate's leaf, and its way to the root of its block.

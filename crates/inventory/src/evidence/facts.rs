@@ -328,10 +328,19 @@ impl Facts {
         }
     }
 
-    /// Whether they prove a booking that an earlier recovery has lost, and that the kept blocks lack.
+    /// The proven bookings that the kept blocks lack.
+    fn lost_bookings(&self) -> impl Iterator<Item = &Answered> {
+        let answers = self.keys.values().filter(|own| !own.may_be_kept).flat_map(|own| &own.answered);
+        answers.filter(|answered| answered.is_booking())
+    }
+
+    pub fn has_lost_booking(&self) -> bool {
+        self.lost_bookings().next().is_some()
+    }
+
+    /// Whether an earlier recovery has lost one of those.
     pub fn has_late_booking(&self) -> bool {
-        let is_late = |answered: &Answered| answered.is_booking() && !answered.is_in_sequel;
-        self.follows_cut && self.keys.values().any(|own| !own.may_be_kept && own.answered.as_ref().is_some_and(is_late))
+        self.follows_cut && self.lost_bookings().any(|answered| !answered.is_in_sequel)
     }
 
     /// Gives a booking its attestations.

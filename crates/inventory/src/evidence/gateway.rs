@@ -106,9 +106,13 @@ impl GatewayLog {
     pub fn into_dossier(
         mut self,
         (network, partition): (&Arc<Network>, PartitionId),
-        Whole { height: kept, knows_pools }: Whole,
+        whole: Whole,
         disk: PieceSource,
     ) -> (Dossier, Option<Height>) {
+        let blocks = self.blocks.iter().map(|block| &block.header);
+        let is_lost =
+            blocks.chain(self.snapshots.values().map(|own| &own.header)).any(|own| whole.opening.follows(own));
+        let Whole { height: kept, knows_pools, .. } = if is_lost { Whole::default() } else { whole };
         let empty = Inventory::mirror(network.clone(), partition, Config::in_memory(), Vec::new());
         let (mut dossier, mut heads) = (Dossier::default(), HeadsSoFar::default());
         heads.note((network.origin(partition), 0), &empty.heads(0..empty.sides.len()));

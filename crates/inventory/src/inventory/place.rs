@@ -5,7 +5,7 @@ use chimera_types::{Draft, Hash, Link, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
 use crate::policy::outage::Outage;
-use crate::policy::rewinds::note_time;
+use crate::policy::rewinds::{Beginning, note_time};
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark};
 use crate::state::side::Unsettled;
@@ -123,9 +123,11 @@ impl Inventory {
             let before = &self.sides[part.slot].start().summary;
             let (rewinds, opens) = (before.rewinds.len(), before.set.id.is_unknown());
             let side = &mut self.sides[part.slot].state;
-            if opens && side.summary.rules.records_epoch_of_opening() {
-                side.summary.opened_in = link.set.epoch;
+            let (epoch, time_ms, beginning) = (link.set.epoch, draft.time_ms, &mut side.summary.beginning);
+            if opens && epoch > 0 && side.summary.rules.records_epoch_of_opening() {
+                *beginning = Beginning { epoch, time_ms, earliest_ms: time_ms };
             }
+            beginning.earliest_ms = beginning.earliest_ms.min(time_ms);
             let is_cut = side.summary.rewinds.len() > rewinds;
             if side.summary.rules.recovery_records_times() {
                 note_time(&mut side.summary.pauses, draft.time_ms, is_cut);

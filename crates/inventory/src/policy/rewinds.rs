@@ -80,6 +80,29 @@ pub fn note_time(pauses: &mut Pauses, time_ms: u64, is_cut: bool) {
     }
 }
 
+/// How an opened side has begun. A recovery may have lost an earlier opening without a trace, and has then raised the epoch.
+/// So nothing is recorded in the first epoch, nor under older rules.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Beginning {
+    pub epoch: Epoch,
+    /// That of the first block. Two recoveries from one backup begin the same epoch.
+    pub time_ms: u64,
+    /// As in [`Pause::resumed_ms`].
+    pub earliest_ms: u64,
+}
+
+impl Beginning {
+    /// Whether a block is of an earlier opening.
+    pub fn follows(&self, epoch: Epoch, time_ms: u64) -> bool {
+        epoch < self.epoch || time_ms < self.earliest_ms
+    }
+}
+
+/// Newest first, each with its pause if that is recorded.
+pub fn timed<'a>(rewinds: &'a Rewinds, pauses: &'a Pauses) -> impl Iterator<Item = (&'a Cut, Option<&'a Pause>)> {
+    rewinds.iter().rev().zip(pauses.iter().rev().map(Some).chain(std::iter::repeat(None)))
+}
+
 pub fn awaits_retelling(rewinds: &Rewinds) -> bool {
     rewinds.iter().any(|cut| cut.untold.is_some())
 }

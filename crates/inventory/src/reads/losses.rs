@@ -9,7 +9,7 @@ use chimera_ops::{Cuts, Place};
 use chimera_types::{Draft, Hash, Header, Height, LedgerId, PartitionId, SetId, Sets};
 
 use crate::inventory::Inventory;
-use crate::policy::rewinds::{Cut, Pause, Tail};
+use crate::policy::rewinds::{Cut, Pause, Tail, timed};
 use crate::state::side::SideSummary;
 
 /// What recoveries have done to a token's place.
@@ -52,7 +52,7 @@ impl Inventory {
     fn timed_cuts(&self, ledger: LedgerId) -> impl Iterator<Item = (&Cut, Option<&Pause>)> {
         self.side(ledger).into_iter().flat_map(|side| {
             let SideSummary { rewinds, pauses, .. } = &side.decided().summary;
-            rewinds.iter().rev().zip(pauses.iter().rev().map(Some).chain(std::iter::repeat(None)))
+            timed(rewinds, pauses)
         })
     }
 
@@ -60,11 +60,10 @@ impl Inventory {
         self.side(ledger)?.decided().summary.tails.get(&cut.plan)
     }
 
-    /// A recovery may have lost an earlier opening of a side without a trace, and has then raised the epoch. So a side that
-    /// opens in any but the first counts as cut before its first block.
+    /// A side that may have had an earlier opening counts as cut before its first block.
     fn opening(&self, ledger: LedgerId) -> Cuts {
-        let epoch = self.side(ledger).map(|side| side.state.summary.opened_in).filter(|&epoch| epoch > 0);
-        epoch.map(|epoch| Cuts::of(&Hash::of("chimera/5/opening", &(ledger, epoch)))).unwrap_or_default()
+        let own = self.side(ledger).map(|side| side.state.summary.beginning).filter(|own| own.epoch > 0);
+        own.map(|own| Cuts::of(&Hash::of("chimera/5/opening", &(ledger, own.epoch, own.time_ms)))).unwrap_or_default()
     }
 
     pub fn has_been_cut(&self) -> bool {
@@ -160,7 +159,9 @@ impl Inventory {
             })
         };
         let mut tails = self.cuts(Some(set.ledger)).filter_map(|cut| self.tail(set.ledger, cut));
+        let beginning = self.side(set.ledger).map(|side| side.decided().summary.beginning);
         self.has_lost_block(set, height)
+            || (has_reached && beginning.is_some_and(|own| own.follows(set.epoch, time_ms)))
             || tails.any(|tail| tail.has_replaced(height, &header.hash()))
             || self.timed_cuts(set.ledger).any(is_out_of_time)
             || self.is_of_lost_era(height, time_ms)

@@ -52,10 +52,10 @@ pub const PUBLIC_BOOK: Layout<BookSummary> = sections! {
 
 /// The same for a side.
 pub const PUBLIC_SIDE: Layout<SideSummary> = sections! {
+    "beginning" => beginning,
     "has_left" => has_left,
     "hearing" => hearing,
     "holders" => holders,
-    "opened_in" => opened_in,
     "pauses" => pauses,
     "rewinds" => rewinds,
     "siblings" => siblings,

@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::Units;
-use chimera_types::{
-    Epoch, Handover, Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet,
-};
+use chimera_types::{Handover, Hash, Height, Identity, LedgerId, Network, PartitionId, Rules, Sets, ValidatorSet};
 
 use crate::channels::table::Channels;
 use crate::channels::{Channel, Item, OpenTransfer};
@@ -35,7 +33,7 @@ use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
-use crate::policy::rewinds::{Pauses, Rewinds, Tails};
+use crate::policy::rewinds::{Beginning, Pauses, Rewinds, Tails};
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::policy::siblings::Siblings;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
@@ -133,8 +131,7 @@ pub struct SideSummary {
     pub rewinds: Rewinds,
     pub pauses: Pauses,
     pub tails: Tails,
-    /// That of an opened side's first block. Older rules have recorded none.
-    pub opened_in: Epoch,
+    pub beginning: Beginning,
     pub heard: Heard,
     pub mending: Mending,
     pub restoring: Option<Restoring>,
@@ -242,7 +239,7 @@ impl Side {
             last_terms: LastTerms::default(),
             solo_owners: None,
             rewinds: Rewinds::default(),
-            opened_in: 0,
+            beginning: Beginning::default(),
             pauses: Pauses::default(),
             tails: Tails::default(),
             heard: Heard::default(),

@@ -125,7 +125,7 @@ impl Disaster {
             log.snapshots.insert(header.draft.height, store(pieces(frozen.unwrap()), &mut disk));
             spoil(&mut log);
             let (kept, ledger) = (self.kept.chain(name), role.0.operator().unwrap_or(HOTEL));
-            let whole = kept.app.whole_up_to(edge_of(kept, ledger)).unwrap();
+            let whole = kept.app.whole_up_to(edge_of(kept, ledger), &kept.sets).unwrap();
             (chain.id, log.into_dossier((&NETWORK, chain.id), whole, &mut |hash| disk.get(hash).cloned()).0)
         };
         let own = role.0.operator().map_or("hotel", |ledger| &NETWORK.ledger(ledger).name);

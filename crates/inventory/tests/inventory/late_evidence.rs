@@ -28,6 +28,30 @@ fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confi
     }
 }
 
+#[test]
+fn a_booking_from_between_two_recoveries_from_one_backup_comes_back() {
+    // The lost block may be below the kept chain's end or above it, and below the second backup's too.
+    for (blocks_since, blocks_before) in [(0, 0), (30, 0), (0, 40)] {
+        let mut first = Disaster::after(|_| ());
+        let plan = first.recover(&Vec::new());
+        first.load_lists(&plan);
+        let home = json!({"op": "book", "key": "anna", "legs": [{"ledger": "hotel", "pools": ["home"], "count": 1}]});
+        let late = certificates([&first.kept.send(home)]);
+
+        let go_on = |world: &mut World, blocks| (0..blocks).for_each(|_| _ = world.chain("hotel").commit(Vec::new()));
+        let mut second = Disaster { lost: first.kept, ..Disaster::after(|world| go_on(world, blocks_before)) };
+        second.recover(&Vec::new());
+        go_on(&mut second.kept, blocks_since);
+        let chain = second.kept.chain("hotel");
+        let edge = edge_of(chain, HOTEL);
+        let (mut facts, _) = chain.app.examine(edge, &chain.sets, &mut [late[0].1.clone()]).unwrap();
+        chain.app.add_kept(edge, &mut facts, &Default::default()).unwrap();
+        assert!(facts.has_late_booking() && !facts.refutation.lacks_block, "{blocks_since} {blocks_before}");
+        second.recover(&late);
+        assert_eq!(second.kept.chain("hotel").state("anna"), Booked);
+    }
+}
+
 fn with_berths(world: &mut World) {
     world.stock("rail", "berth", "0-3", "hotel+rail");
     world.send(trip("old", 1));

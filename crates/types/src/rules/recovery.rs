@@ -18,7 +18,7 @@ impl Rules {
         self >= Rules::V5
     }
 
-    /// A side records the epoch in which it has opened, so that tokens can tell it from one that a recovery has lost.
+    /// A side records the epoch and the time of its opening, so that tokens can tell it from one that a recovery has lost.
     pub fn records_epoch_of_opening(self) -> bool {
         self >= Rules::V5
     }

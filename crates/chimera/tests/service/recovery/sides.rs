@@ -49,6 +49,28 @@ impl Site {
         self.without(name, &format!("recover plan --config {name}.validator.toml --ledger {ledger} {more}"))
     }
 
+    /// Recovers every ledger without evidence.
+    fn recover_all(&mut self, round: &str) {
+        for (name, ledger) in [("a", "hotel"), ("r", "rail"), ("r", "air"), ("r", "bus")] {
+            eventually("its API", || self.get("r", "/healthz"));
+            let file = format!("{ledger}.{round}");
+            self.plan_on(name, ledger, &format!("--out {file}")).ok();
+            self.approve(&file, ledger).ok();
+            self.sign(name, &file).ok();
+            self.finish(&file, &[name]).ok();
+        }
+        self.await_ready(GATEWAY);
+        for ledger in LEDGERS {
+            self.run(ledger, &format!("stock import {ledger}.{round}.csv --restock")).ok();
+        }
+    }
+
+    fn refuses_read_after(&self, after: &Value) -> bool {
+        let read = json!({"op": "read_booking", "partition": "hotel+rail", "booking": "lost", "after": [after]});
+        let is_clear = |answer: &Value| answer["status"] == "ok" || answer["error"]["code"] == "cursor_pruned";
+        eventually("an answer", || self.post(&read).filter(is_clear))["status"] != "ok"
+    }
+
     /// These bundles stand, and each of the hotel's other units is sold exactly once, in old partitions and in a new one.
     fn check_sells_the_rest(&self, kept: &[Value]) {
         let mut partitions = vec!["air+bus+hotel+rail"];
@@ -150,22 +172,76 @@ fn the_token_of_a_bundle_is_refused_once_a_recovery_has_lost_its_partition() {
     ["a", "r"].iter().for_each(|name| site.back_up(name));
     let lost = site.book_in("lost", "hotel+rail");
     site.lose(&["a", "r", GATEWAY]);
-    for (name, ledger) in [("a", "hotel"), ("r", "rail"), ("r", "air"), ("r", "bus")] {
-        eventually("its API", || site.get("r", "/healthz"));
-        site.plan_on(name, ledger, &format!("--out {ledger}.plan")).ok();
-        site.carry_through(ledger, &[name]);
-    }
-    site.await_ready(GATEWAY);
-    ["hotel", "rail"].iter().for_each(|ledger| site.load_lists(ledger));
-    let is_refused = |after: &Value| {
-        let read = json!({"op": "read_booking", "partition": "hotel+rail", "booking": "lost", "after": [after]});
-        let is_clear = |answer: &Value| answer["status"] == "ok" || answer["error"]["code"] == "cursor_pruned";
-        eventually("an answer", || site.post(&read).filter(is_clear))["status"] != "ok"
-    };
+    site.recover_all("plan");
+    let is_refused = |after| site.refuses_read_after(after);
     assert_eq!([&lost["token"], &lost["certificate"]].map(is_refused), [true; 2]);
     let new = Vec::from_iter((0..8).map(|number| site.book_in(&format!("new-{number}"), "hotel+rail")));
     let cited = [&lost["token"], &lost["certificate"], &new[0]["token"], &new[7]["token"]];
     assert_eq!(cited.map(is_refused), [true, true, false, false]);
+}
+
+#[test]
+fn late_evidence_brings_back_the_bundles_of_partitions_whose_openings_a_recovery_has_lost() {
+    const ALL: [(&str, &str); 3] = [("a", "hotel"), ("r", "rail"), ("r", "air")];
+    let mut site = open_site(&["a"]);
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    let mut kept = vec![site.book_in("logged", "hotel+rail")];
+    site.stop(GATEWAY);
+    site.replace_disk(GATEWAY, None);
+    std::fs::rename(site.path("gateway.lost"), site.path("shop")).unwrap();
+    site.await_ready(GATEWAY);
+    kept.push(site.book_in("certified", "air+hotel"));
+    site.write("order.json", kept[1].to_string());
+    site.lose(&["a", "r", GATEWAY]);
+    site.recover_all("first");
+    // So only one of the two opens again by itself.
+    let legs = ["air", "hotel"].map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "units": [UNITS - 1]}));
+    let newer = site.settle(&json!({"op": "book", "key": "newer", "legs": legs}));
+    assert_eq!(newer["status"], "committed");
+    site.run("account", "cancel newer --partition air+hotel").ok();
+
+    site.stop(GATEWAY);
+    for step in ["halt", "late"] {
+        for (name, ledger) in ALL {
+            ["a", "r"].iter().for_each(|name| drop(eventually("its API", || site.get(name, "/healthz"))));
+            let file = format!("{ledger}.{step}");
+            site.plan_on(name, ledger, &format!("--out {file} --evidence shop --evidence order.json")).ok();
+            site.approve(&file, ledger).ok();
+            match (site.sign(name, &file), step) {
+                (signed, "halt") => signed.fails_with("must first come to rest"),
+                (signed, _) => drop(signed.ok()),
+            }
+        }
+    }
+    ALL.iter().for_each(|(name, ledger)| drop(site.finish(&format!("{ledger}.late"), &[name]).ok()));
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    for (_, ledger) in ALL {
+        site.run(ledger, &format!("stock import {ledger}.late.csv --restock")).ok();
+    }
+    site.check_sells_the_rest(&kept);
+    site.plan_on("a", "hotel", "--out again.plan --evidence shop --evidence order.json")
+        .fails_with("needs no recovery");
+}
+
+#[test]
+fn a_bundle_of_an_opening_between_two_recoveries_from_one_backup_is_known_to_be_lost() {
+    let mut site = open_site(&["a"]);
+    ["a", "r"].iter().for_each(|name| site.back_up(name));
+    let [lost, _] = ["first", "second"].map(|round| {
+        site.lose(&["a", "r", GATEWAY]);
+        ["a", "r", GATEWAY]
+            .iter()
+            .for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
+        site.recover_all(round);
+        site.book_in(round, "hotel+rail")
+    });
+    let last = Vec::from_iter((0..8).map(|number| site.book_in(&format!("new-{number}"), "hotel+rail"))).remove(7);
+    let cited = [&lost["token"], &lost["certificate"], &last["token"], &last["certificate"]];
+    assert_eq!(cited.map(|after| site.refuses_read_after(after)), [true, true, false, false]);
+    site.write("order.json", lost.to_string());
+    let plan = site.plan_on("a", "hotel", "--out late.plan --evidence order.json").ok().out;
+    assert!(plan.contains("bookings that an earlier recovery has lost"), "{plan}");
 }
 
 #[test]
