@@ -10,7 +10,10 @@
 
 **What was rejected.** Leaving the cancel out of the plan would lose a proven change, and revoke the whole booking if a lost one had taken the leg's unit.
 
-**What remains.** The hold still ends if it has a unit of the cancelled leg, or if the late evidence revokes a leg or ends the original.
+**A second fix.** The hold still ended if it had a unit of the cancelled leg, or if the late evidence revoked or cancelled the original. It now takes over the units that it shares with whatever was cancelled, and outlasts a revocation of other units.
+`a_late_cancel_frees_no_unit_that_a_standing_replacement_has` and the test after it show that.
+
+**What remains.** It ends if it has a revoked unit, which the supplier has taken back. It also ends if the original had another replacement, or the customer would get both, and if the original was amended.
 
 **Cost.** In any recovery, a replacement that ends in this way counts among the changed bookings, and its units are no longer listed as doubtful. A list of 0.4.0 that is carried out after the upgrade may leave such a hold open until its deadline.
 

@@ -8,7 +8,7 @@
 
 **Not chosen.** Giving the side real cuts would change its eras and extracts, and what a later plan takes as lost.
 
-**What stays.** An operator's read with such a token waits until the side opens again, and is refused then. Two recoveries from one backup give the same epoch, so an opening between them can't be told from the next.
+**What stays.** An operator's read with such a token waits until the side opens again, and is refused then. Two recoveries from one backup give the same epoch, which [a later fix](token-of-opening-between-recoveries-passes.md) has dealt with.
 
 **Cost.** A token of a partition that opened after any change of validators is about 20 characters longer.
 

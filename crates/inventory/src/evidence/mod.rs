@@ -14,6 +14,7 @@
 pub mod attested;
 pub mod dossier;
 pub mod examining;
+pub mod expired;
 pub mod facts;
 pub mod gateway;
 pub mod guessing;

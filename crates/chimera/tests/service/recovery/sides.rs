@@ -224,18 +224,39 @@ fn late_evidence_brings_back_the_bundles_of_partitions_whose_openings_a_recovery
         .fails_with("needs no recovery");
 }
 
-#[test]
-fn a_bundle_of_an_opening_between_two_recoveries_from_one_backup_is_known_to_be_lost() {
+/// Returns the bundle that opened its partition between two recoveries from one backup.
+fn recovered_twice(keeps_last_votes: bool) -> (Site, Value) {
     let mut site = open_site(&["a"]);
     ["a", "r"].iter().for_each(|name| site.back_up(name));
-    let [lost, _] = ["first", "second"].map(|round| {
-        site.lose(&["a", "r", GATEWAY]);
-        ["a", "r", GATEWAY]
-            .iter()
-            .for_each(|name| std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap());
-        site.recover_all(round);
-        site.book_in(round, "hotel+rail")
-    });
+    site.lose(&["a", "r", GATEWAY]);
+    site.recover_all("first");
+    let lost = site.book_in("lost", "hotel+rail");
+    for name in ["a", "r", GATEWAY] {
+        site.kill(name);
+        std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap();
+    }
+    for name in ["a", "r"] {
+        if !keeps_last_votes {
+            std::fs::remove_dir_all(site.path(&format!("data/{name}.votes"))).unwrap();
+        }
+        site.replace_disk(name, Some(&format!("{name}.backup")));
+    }
+    site.replace_disk(GATEWAY, None);
+    site.recover_all("second");
+    (site, lost)
+}
+
+#[test]
+#[should_panic(expected = "takes no bundle")]
+fn a_partition_opens_again_although_the_last_votes_have_its_opening_between_two_recoveries() {
+    let (site, _) = recovered_twice(true);
+    let mut answers = (0..3).filter_map(|_| site.post(&bundle("next", "hotel+rail")));
+    assert!(answers.any(|answer| answer["status"] == "committed"), "the combination takes no bundle");
+}
+
+#[test]
+fn a_bundle_of_an_opening_between_two_recoveries_from_one_backup_is_known_to_be_lost() {
+    let (mut site, lost) = recovered_twice(false);
     let last = Vec::from_iter((0..8).map(|number| site.book_in(&format!("new-{number}"), "hotel+rail"))).remove(7);
     let cited = [&lost["token"], &lost["certificate"], &last["token"], &last["certificate"]];
     assert_eq!(cited.map(|after| site.refuses_read_after(after)), [true, true, false, false]);
