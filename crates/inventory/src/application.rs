@@ -127,8 +127,9 @@ impl Application for Inventory {
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
-        let side = Some(&self.side(ledger)?.state).filter(|side| side.summary.restoring.is_none())?;
-        [side.summary.lapses.due_ms(), side.summary.outage.due_ms, side.idle_units_due_ms()].into_iter().flatten().min()
+        let side = &self.side(ledger)?.state;
+        let others = [side.summary.lapses.due_ms(), side.summary.outage.due_ms].into_iter().flatten();
+        others.filter(|_| side.summary.restoring.is_none()).chain(side.idle_units_due_ms()).min()
     }
 
     fn sides(&self) -> Vec<(PartitionId, Epoch)> {

@@ -27,7 +27,10 @@ impl Side {
     /// When a block should come for the sake of idle units. While the channel is slow, the block that brings its
     /// acknowledgement will do.
     pub fn idle_units_due_ms(&self) -> Option<u64> {
-        let can_leave = || self.summary.serves_pulls_to(self.base) && self.summary.restoring.is_none();
+        // The partner that a list awaits may never come back.
+        let leaves_list = self.summary.has_left && self.summary.rules.leavers_await_no_list();
+        let awaits_list = self.summary.restoring.as_ref().is_some_and(|list| list.awaited.is_some() || !leaves_list);
+        let can_leave = || self.summary.serves_pulls_to(self.base) && !awaits_list;
         let leaving = self.summary.next_to_leave.map(|_| self.pools.time_ms);
         leaving.or(self.summary.pulled.next_look().map(|(due_ms, _)| due_ms)).filter(|_| can_leave())
     }
@@ -56,6 +59,7 @@ impl Side {
 
     /// Takes one step of the looks that are due, and returns its work.
     pub fn send_idle_units_home(&mut self, is_joint: bool) -> u64 {
+        self.put_listed_units_away();
         let mut work = 0;
         while work < STEP_WORK {
             let Some((due_ms, pool)) = self.summary.pulled.next_look().filter(|first| first.0 <= self.pools.time_ms)

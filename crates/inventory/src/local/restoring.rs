@@ -22,20 +22,26 @@ impl Side {
     /// A partner may never come back, so units that the list has no claim to may leave a shared partition.
     pub fn awaits_bookings_for(&mut self, kind: OpKind) -> bool {
         use OpKind::*;
-        let Some(list) = &mut self.summary.restoring else { return false };
+        let Some(list) = &self.summary.restoring else { return false };
         if !(matches!(kind, Move | Withdraw | Pull | OperatorPull)
             && list.awaited.is_none()
             && self.partition != self.base)
         {
             return !matches!(kind, AdmitAccount | LimitAccount | SuspendAccount | RotateOperator | SetValidators);
         }
-        // Only a verdict lets more units leave. Those that are put away come back with their bookings.
+        self.put_listed_units_away();
+        false
+    }
+
+    /// Keeps the list's units from leaving. They come back with their bookings.
+    pub(super) fn put_listed_units_away(&mut self) {
+        let Some(list) = &mut self.summary.restoring else { return };
+        // Only a verdict lets more units leave.
         if list.put_away_at.replace(self.summary.settled) != Some(self.summary.settled) {
             for (name, PoolWork { taken, elsewhere, overruled, .. }) in list.pools.clone().iter() {
                 self.put_away(name, &taken.union(elsewhere).union(overruled));
             }
         }
-        false
     }
 
     /// Removes those of the units that are free, and that no merge can give back to a booking.

@@ -6,6 +6,7 @@ use chimera_types::Application;
 use serde_json::{Value, json};
 
 use crate::amending_legs::{amendment, of_room, reseat};
+use crate::disaster::{Disaster, certificates};
 use crate::harness::*;
 use crate::homing::{free, wait};
 use crate::merging::split;
@@ -33,6 +34,30 @@ fn send_alone(world: &mut World, op: Value) {
         chain.solo(HOTEL, vec![]);
     }
     world.deliver("hotel+rail", "hotel");
+}
+
+#[test]
+fn leaving_a_dead_partner_after_a_recovery_brings_home_the_free_units() {
+    let mut disaster = Disaster::after(|_| ());
+    let lost = disaster.lose(trip("lost", 1));
+    let plan = disaster.begin(HOTEL, &certificates([&lost]));
+    disaster.deliver(&plan);
+    let world = &mut disaster.kept;
+    for _round in 0..4 {
+        world.chain("hotel").commit(Vec::new());
+        world.chain("air+hotel").commit(Vec::new());
+        world.chain("air+hotel+rail").commit(Vec::new());
+        for side in ["air+hotel", "air+hotel+rail", "hotel+rail"] {
+            let imports = world.imports(HOTEL, "hotel", side);
+            world.chain(side).solo(HOTEL, imports);
+            world.deliver(side, "hotel");
+        }
+    }
+    let restock = json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "room", "units": "1-9", "partition": "hotel+rail"});
+    send_alone(world, restock);
+    assert_eq!(free(world), ["1-9", ""]);
+    send_alone(world, leave());
+    assert_eq!(free(world), ["", "1-9"]);
 }
 
 #[test]

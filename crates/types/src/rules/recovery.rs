@@ -23,6 +23,11 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A side that has left sends its free units home although its list awaits the partner.
+    pub fn leavers_await_no_list(self) -> bool {
+        self >= Rules::V5
+    }
+
     /// A ledger can list a booking of which it has no leg left.
     pub fn restores_bookings_without_own_legs(self) -> bool {
         self >= Rules::V5

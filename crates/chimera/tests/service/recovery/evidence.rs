@@ -69,8 +69,12 @@ impl Site {
     }
 
     pub fn load_lists(&self, ledger: &str) {
-        self.run(ledger, &format!("stock import {ledger}.plan.csv --restock")).ok();
-        self.run(ledger, &format!("reopen --ledger {ledger} --list {ledger}.plan.closed.csv")).ok();
+        self.load_lists_of(ledger, "plan");
+    }
+
+    pub fn load_lists_of(&self, ledger: &str, plan: &str) {
+        self.run(ledger, &format!("stock import {ledger}.{plan}.csv --restock")).ok();
+        self.run(ledger, &format!("reopen --ledger {ledger} --list {ledger}.{plan}.closed.csv")).ok();
     }
 }
 

@@ -60,9 +60,7 @@ impl Site {
             self.finish(&file, &[name]).ok();
         }
         self.await_ready(GATEWAY);
-        for ledger in LEDGERS {
-            self.run(ledger, &format!("stock import {ledger}.{round}.csv --restock")).ok();
-        }
+        LEDGERS.iter().for_each(|ledger| self.load_lists_of(ledger, round));
     }
 
     fn refuses_read_after(&self, after: &Value) -> bool {
@@ -216,9 +214,7 @@ fn late_evidence_brings_back_the_bundles_of_partitions_whose_openings_a_recovery
     ALL.iter().for_each(|(name, ledger)| drop(site.finish(&format!("{ledger}.late"), &[name]).ok()));
     site.start(GATEWAY);
     site.await_ready(GATEWAY);
-    for (_, ledger) in ALL {
-        site.run(ledger, &format!("stock import {ledger}.late.csv --restock")).ok();
-    }
+    ALL.iter().for_each(|(_, ledger)| site.load_lists_of(ledger, "late"));
     site.check_sells_the_rest(&kept);
     site.plan_on("a", "hotel", "--out again.plan --evidence shop --evidence order.json")
         .fails_with("needs no recovery");
