@@ -257,8 +257,10 @@ impl Edges {
         }
         for (&partition, &edge) in &self.parts {
             let Some(mut own) = all.remove(&partition) else { continue };
-            let guessed = runner
-                .on(partition, move |replica, _| replica.app_mut().guess_operations(edge, &mut own).map(|()| own));
+            let guessed = runner.on(partition, move |replica, _| {
+                let sets = replica.sets().clone();
+                replica.app_mut().guess_operations(edge, &sets, &mut own).map(|()| own)
+            });
             all.insert(partition, guessed?.context(GONE)?);
         }
         let ((facts, appraisals), mut words) = (self.examine(runner, &mut all)?, Vec::new());

@@ -10,30 +10,22 @@ use chimera_ops::{Operation, Outcome, Salt, claimed_leaf};
 use chimera_types::{Hash, Header, Height, LedgerId, Manifest, Network, Proof, Quorum, SetId, Sets};
 
 use crate::channels::heads::Heads;
-use crate::policy::rewinds::Beginning;
+use crate::evidence::earlier::EarlierLosses;
 
 /// How far a kept chain needs no evidence.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Whole {
     /// Above this height a block may be lost, to this recovery or an earlier one.
     pub height: Height,
     /// Whether the chain still knows how many pools it had there. If not, the evidence must number them itself.
     pub knows_pools: bool,
-    /// All blocks of an earlier opening are lost.
-    pub(super) opening: Opening,
+    pub(super) earlier: EarlierLosses,
 }
 
-/// Where the kept side begins.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Opening {
-    pub ledger: LedgerId,
-    pub beginning: Beginning,
-}
-
-impl Opening {
-    /// Whether a block is of an earlier opening, which a recovery has lost.
-    pub fn follows(&self, Header { draft, .. }: &Header) -> bool {
-        draft.link(self.ledger).is_some_and(|link| self.beginning.follows(link.set.epoch, draft.time_ms))
+impl Whole {
+    /// Whether that holds on this block's chain too, which may have parted from the kept one anywhere.
+    pub(super) fn holds_for(&self, header: &Header) -> bool {
+        self.earlier.lost_from(header) != Some(0)
     }
 }
 

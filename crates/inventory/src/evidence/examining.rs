@@ -7,19 +7,19 @@ use bytes::Bytes;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Author, Leaf};
 use chimera_types::{
-    Card, Draft, Hash, Header, Height, Kind, LedgerId, Proof, ProofError, Quorum, SetId, Sets, ValidatorSet, merkle,
+    Card, Hash, Header, Height, Kind, LedgerId, Proof, ProofError, Quorum, SetId, Sets, ValidatorSet, merkle,
 };
 use rpds::VectorSync;
 
 use crate::channels::heads::{Commitment, Heads};
-use crate::evidence::dossier::{Dossier, Endorsement, Exhibit, Opening, Whole};
+use crate::evidence::dossier::{Dossier, Endorsement, Exhibit, Whole};
+use crate::evidence::earlier::EarlierLosses;
 use crate::evidence::facts::{Context, Facts, Sight};
 use crate::evidence::gateway::pool_names;
 use crate::extracts::export::{Directory, Guide};
 use crate::extracts::extract::{Extract, Party, Public};
 use crate::extracts::sparse;
 use crate::inventory::Inventory;
-use crate::policy::rewinds::{Beginning, Cut, Pause, timed};
 use crate::records::format::head_of;
 use crate::records::receipts::abridged;
 use crate::state::side::SideMark;
@@ -80,13 +80,12 @@ struct Numbering {
 
 struct Examiner<'a> {
     edge: Edge,
-    kept: &'a SideMark,
     /// The last block that is known to be decided.
     decided: (Hash, &'a SideMark),
     /// The heights of that one and of the later kept blocks.
     tail: BTreeMap<Hash, Height>,
     sure_up_to: Option<Height>,
-    opening: Opening,
+    earlier: EarlierLosses,
     known: &'a Sets,
     /// By the sets that a header links.
     signers: BTreeMap<Vec<SetId>, Result<Sets, Flaw>>,
@@ -97,15 +96,10 @@ struct Examiner<'a> {
 
 impl Inventory {
     pub fn whole_up_to(&self, edge: Edge, sets: &Sets) -> Option<Whole> {
-        let cuts = &self.side(edge.ledger)?.mark(&edge.block)?.summary.rewinds;
+        let kept = &self.side(edge.ledger)?.mark(&edge.block)?.summary;
+        let (cuts, earlier) = (&kept.rewinds, EarlierLosses::of(edge.ledger, kept, sets));
         let height = cuts.iter().map(|cut| cut.height - 1).chain(self.sure_up_to(edge)).fold(edge.decided, Height::min);
-        Some(Whole { height, knows_pools: cuts.is_empty(), opening: self.opening_at(edge, sets)? })
-    }
-
-    /// Only the sets have the epoch of a side that has no block, or that has begun under older rules.
-    fn opening_at(&self, Edge { ledger, block, .. }: Edge, sets: &Sets) -> Option<Opening> {
-        let epoch = sets.opening(ledger).map_or(0, |opening| opening.set.id.epoch);
-        Some(Opening { ledger, beginning: Beginning { epoch, ..self.side(ledger)?.mark(&block)?.summary.beginning } })
+        Some(Whole { height, knows_pools: cuts.is_empty(), earlier })
     }
 
     /// The height above which a partner's recovery may keep fewer blocks. A merge then voids them, so they count as lost too.
@@ -126,20 +120,9 @@ impl Inventory {
         let (ledger, is_shared) = (edge.ledger, self.sides.len() > 1);
         let facts = Facts { ledger, is_shared, may_lack_bookings, follows_cut, ..Facts::default() };
         let (signers, numberings, appraisal) = Default::default();
-        let (sure_up_to, opening) = (self.sure_up_to(edge), self.opening_at(edge, sets)?);
-        let mut examiner = Examiner {
-            edge,
-            kept,
-            decided,
-            tail,
-            sure_up_to,
-            opening,
-            known: sets,
-            signers,
-            numberings,
-            facts,
-            appraisal,
-        };
+        let (sure_up_to, earlier) = (self.sure_up_to(edge), EarlierLosses::of(ledger, &kept.summary, sets));
+        let mut examiner =
+            Examiner { edge, decided, tail, sure_up_to, earlier, known: sets, signers, numberings, facts, appraisal };
         examiner.number(self.network.origin(self.partition), std::iter::empty());
         examiner.number(edge.block, names.into_iter());
         // The lost chain may part from any of these, and give the next numbers to other pools.
@@ -183,23 +166,7 @@ impl Examiner<'_> {
     /// Whether the kept chain may lack the block at this height on the chain of `header`.
     fn may_lack(&self, header: &Header, height: Height) -> bool {
         (self.is_of_last_epochs(header) && height > self.edge.decided)
-            || self.lost_earlier_from(header).is_some_and(|first| first <= height)
-    }
-
-    /// If an earlier recovery has lost this block, the height from which it may have lost its ancestors. A recovery that was
-    /// itself lost has begun the same epoch as the kept one, so only the time tells their blocks apart.
-    fn lost_earlier_from(&self, header: &Header) -> Option<Height> {
-        let (Draft { height, time_ms, .. }, epoch) = (&header.draft, header.draft.link(self.edge.ledger)?.set.epoch);
-        let lost_from = |(cut, pause): (&Cut, Option<&Pause>)| {
-            if *height < cut.height {
-                let is_later = epoch > cut.epoch || pause.is_some_and(|pause| *time_ms > pause.kept_ms);
-                return is_later.then_some(0);
-            }
-            let resumed_ms = pause.map(|pause| pause.resumed_ms).filter(|&resumed_ms| resumed_ms < u64::MAX);
-            (epoch <= cut.epoch || Some(*time_ms) < resumed_ms).then_some(cut.height)
-        };
-        let cuts = timed(&self.kept.summary.rewinds, &self.kept.summary.pauses).filter_map(lost_from);
-        cuts.chain(self.opening.follows(header).then_some(0)).min()
+            || self.earlier.lost_from(header).is_some_and(|first| first <= height)
     }
 
     /// Whether no handover that is known to be decided on the kept chain has ended the epoch of `header`.
@@ -211,13 +178,13 @@ impl Examiner<'_> {
     /// Whether a decided block must descend from the last that is known to be, and isn't one that an earlier recovery has lost.
     fn continues(&self, header: &Header) -> bool {
         (self.is_of_last_epochs(header) && header.draft.height > self.edge.decided)
-            && self.lost_earlier_from(header).is_none()
+            && self.earlier.lost_from(header).is_none()
     }
 
     /// Takes in a block that the ledger has decided, before its contents are read.
     fn enter(&mut self, header: &Header, is_committed: bool) {
         self.facts.reads_sequel = self.continues(header);
-        self.facts.follows_cut |= self.opening.follows(header);
+        self.facts.follows_cut |= self.earlier.include_opening_of(header);
         if let Some(link) = header.draft.link(self.edge.ledger).filter(|_| self.facts.reads_sequel) {
             let place = (header.hash(), header.draft.height, link.parent);
             self.facts.refutation.note_decided(&self.tail, place, is_committed);
@@ -381,7 +348,7 @@ impl Examiner<'_> {
             return Numbering::default();
         };
         let (block, decided) = self.decided;
-        let follows = (self.is_of_last_epochs(header) && !self.opening.follows(header))
+        let follows = (self.is_of_last_epochs(header) && !self.earlier.include_opening_of(header))
             && (draft.time_ms >= decided.time_ms && draft.height > self.edge.decided + 1);
         match (self.numberings.get(&link.parent), self.numberings.get(&block)) {
             (Some(exact), _) => exact.clone(),

@@ -110,8 +110,7 @@ impl GatewayLog {
         disk: PieceSource,
     ) -> (Dossier, Option<Height>) {
         let blocks = self.blocks.iter().map(|block| &block.header);
-        let is_lost =
-            blocks.chain(self.snapshots.values().map(|own| &own.header)).any(|own| whole.opening.follows(own));
+        let is_lost = blocks.chain(self.snapshots.values().map(|own| &own.header)).any(|own| !whole.holds_for(own));
         let Whole { height: kept, knows_pools, .. } = if is_lost { Whole::default() } else { whole };
         let empty = Inventory::mirror(network.clone(), partition, Config::in_memory(), Vec::new());
         let (mut dossier, mut heads) = (Dossier::default(), HeadsSoFar::default());

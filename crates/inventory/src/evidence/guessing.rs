@@ -11,9 +11,9 @@ use chimera_ops::codec::Var;
 use chimera_ops::limits::{HOLD, LEGS_MAX};
 use chimera_ops::wire::{Body, Bundle, Choice, Key, PoolDigest, PoolRef, Want};
 use chimera_ops::{Author, Effect, ExtendBody, Held, Keep, Leaf, OpKind, Verdict};
-use chimera_types::{Hash, Height, LedgerId};
+use chimera_types::{Hash, LedgerId, Sets};
 
-use crate::evidence::dossier::Dossier;
+use crate::evidence::dossier::{Dossier, Whole};
 use crate::evidence::examining::Edge;
 use crate::inventory::Inventory;
 use crate::records::format::Ordinal;
@@ -83,11 +83,11 @@ type Guesses<'a> = Box<dyn Iterator<Item = Body> + 'a>;
 
 impl Inventory {
     /// Adds the operations that it finds to the dossiers. Nothing need be verified yet, since a false leaf only wastes guesses.
-    pub fn guess_operations(&mut self, edge: Edge, dossiers: &mut [Dossier]) -> Option<()> {
-        let whole = self.whole_up_to(edge)?.height;
+    pub fn guess_operations(&mut self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<()> {
+        let whole = self.whole_up_to(edge, sets)?;
         let given = dossiers.iter().flat_map(|dossier| &dossier.operations);
         let mut known = BTreeMap::from_iter(given.map(|body| (body.digest(&mut Vec::new()), body.clone())));
-        let riddles = Vec::from_iter(dossiers.iter().map(|dossier| riddles_in(dossier, whole)));
+        let riddles = Vec::from_iter(dossiers.iter().map(|dossier| riddles_in(dossier, &whole)));
         let mut budgets = Vec::from_iter(riddles.iter().map(|own| GUESSES_MAX + GUESSES_PER_RIDDLE * own.len()));
         let mut candidates = BTreeMap::new();
         for round in [Round::Alone, Round::ByClue, Round::Any, Round::CutShort] {
@@ -160,13 +160,16 @@ fn add_kept(side: &Side, book: &Book, all: &mut BTreeMap<String, Candidates>) {
 }
 
 /// Those from above the height up to which the kept chain is `whole`.
-fn riddles_in(dossier: &Dossier, whole: Height) -> Vec<Riddle> {
-    let leaves = dossier.blocks.values().flat_map(|exhibit| &exhibit.leaves).filter_map(|leaf| Leaf::read(&leaf.bytes));
+fn riddles_in(dossier: &Dossier, whole: &Whole) -> Vec<Riddle> {
+    let leaves = dossier.blocks.values().flat_map(|exhibit| {
+        let kept = if whole.holds_for(&exhibit.header) { whole.height } else { 0 };
+        exhibit.leaves.iter().filter_map(|leaf| Leaf::read(&leaf.bytes)).filter(move |leaf| leaf.height.0 > kept)
+    });
     let riddle = |leaf: Leaf| {
         let (Author::Account(account), notes) = (leaf.author.clone(), leaf.notes?) else { return None };
         let is_booking = notes.op == OpKind::Book && !leaf.holds.is_empty();
         let is_worth = is_booking || leaf.verdict.effect == Some(Effect::Extended);
-        (is_worth && leaf.height.0 > whole).then_some(Riddle { account, time_ms: notes.time_ms.0, is_booking, leaf })
+        is_worth.then_some(Riddle { account, time_ms: notes.time_ms.0, is_booking, leaf })
     };
     leaves.filter_map(riddle).collect()
 }

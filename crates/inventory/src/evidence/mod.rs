@@ -13,6 +13,7 @@
 
 pub mod attested;
 pub mod dossier;
+pub mod earlier;
 pub mod examining;
 pub mod expired;
 pub mod facts;

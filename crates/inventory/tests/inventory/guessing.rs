@@ -36,7 +36,7 @@ fn recover_after(disaster: &mut Disaster, ops: impl IntoIterator<Item = Value>) 
         let mut own = papers(&history, false);
         for (partition, dossier) in &mut own {
             let chain = &mut disaster.kept.chains[partition.index()];
-            chain.app.guess_operations(edge_of(chain, ledger), std::slice::from_mut(dossier)).unwrap();
+            chain.app.guess_operations(edge_of(chain, ledger), &chain.sets, std::slice::from_mut(dossier)).unwrap();
         }
         own
     });
