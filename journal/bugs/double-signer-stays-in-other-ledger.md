@@ -8,6 +8,6 @@
 
 **Fix.** That process also calls the validators of each ledger that it knows to have the offender, on the links that carry partners' handovers, until a quorum has the evidence. They verify it off the lookout's thread, order it, and pass it on in the same way. Evidence against a key that none of the receiver's ledgers has costs it no pairing.
 
-**Cost.** Those ledgers learn the ids of the partition in which the votes were cast. Evidence is kept only in memory, and can't reach a ledger that none of its holders knows.
+**Cost.** Those ledgers learn the ids of the partition in which the votes were cast. Evidence can't reach a ledger that none of its holders knows.
 
 **Test.** `a_double_signer_is_dropped_by_a_ledger_that_its_witness_does_not_serve` in `node/tests/partners.rs`.

@@ -1,8 +1,10 @@
 //! Brings evidence of double signing to the offender's other ledgers, whose validators may share no partition with its witness.
 //!
 //! Whoever has the evidence calls the validators of each ledger that it knows to have the offender, until a quorum has it. They
-//! do the same, and so reach ledgers that the witness has never heard of.
+//! do the same, and so reach ledgers that the witness has never heard of. The open cases are kept in a file, since a ledger may
+//! be down for longer than its witnesses run.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use chimera_inventory::Accusation;
 use chimera_types::{Card, Identity, ValidatorSet, VoteKey};
 
+pub(crate) const FILE: &str = "accusations";
 const GAP_MIN: Duration = Duration::from_secs(1);
 const GAP_MAX: Duration = Duration::from_secs(32);
 
@@ -18,12 +21,15 @@ struct Case {
     informed: BTreeSet<Identity>,
     due_at: Duration,
     gap: Duration,
+    /// It comes from the file, and the sets that name its offender may be in partitions that have yet to open.
+    awaits_sets: bool,
 }
 
 /// It has at most one case for each validator of a known set.
 #[derive(Default)]
 pub(crate) struct Accuser {
     cases: BTreeMap<VoteKey, Case>,
+    is_unsaved: bool,
 }
 
 pub(crate) fn has_key(set: &ValidatorSet, key: &VoteKey) -> bool {
@@ -32,9 +38,17 @@ pub(crate) fn has_key(set: &ValidatorSet, key: &VoteKey) -> bool {
 
 impl Accuser {
     /// For verified evidence.
-    pub fn open(&mut self, accusation: Accusation) {
-        let case = Case { accusation, informed: BTreeSet::new(), due_at: Duration::ZERO, gap: GAP_MIN };
-        self.cases.entry(case.accusation.evidence.offender).or_insert(case);
+    pub fn open(&mut self, accusation: Accusation, is_from_file: bool) {
+        if let Entry::Vacant(place) = self.cases.entry(accusation.evidence.offender) {
+            let (informed, due_at) = Default::default();
+            place.insert(Case { accusation, informed, due_at, gap: GAP_MIN, awaits_sets: is_from_file });
+            self.is_unsaved |= !is_from_file;
+        }
+    }
+
+    /// What the file should hold, if that has changed.
+    pub fn take_unsaved(&mut self) -> Option<Vec<Accusation>> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.cases.values().map(|case| case.accusation.clone()).collect())
     }
 
     pub fn has_case(&self, offender: &VoteKey) -> bool {
@@ -57,7 +71,12 @@ impl Accuser {
         sets: &[Arc<ValidatorSet>],
         now: Duration,
     ) -> Vec<(Card, Option<Accusation>)> {
-        self.cases.retain(|offender, _| sets.iter().any(|set| has_key(set, offender)));
+        self.cases.retain(|offender, case| {
+            let is_named = sets.iter().any(|set| has_key(set, offender));
+            case.awaits_sets &= !is_named;
+            self.is_unsaved |= !is_named && !case.awaits_sets;
+            is_named || case.awaits_sets
+        });
         let mut calls = Vec::new();
         for (offender, case) in &mut self.cases {
             let is_due = now >= case.due_at;

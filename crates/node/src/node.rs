@@ -225,6 +225,7 @@ impl<R: Send + 'static> Node<R> {
         launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
         launcher.start_wanted()?;
         launcher.recall_lineages();
+        launcher.recall_cases()?;
         launcher.data.reclaimed()?.into_iter().try_for_each(|(side, ledger)| launcher.reclaim(side, ledger))?;
         let wake = move |trunk| {
             if let Trunk::Own(partition) = trunk {

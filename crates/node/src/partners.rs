@@ -10,11 +10,12 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_consensus::{Herald, Pulse, Tidings};
 use chimera_inventory::Accusation;
-use chimera_types::{Card, Identity, LedgerId, Lineages, PartitionId, ValidatorSet, VoteKey};
+use chimera_types::{Card, Identity, LedgerId, Lineages, PartitionId, ValidatorSet, VoteKey, encode};
 use parking_lot::Mutex;
 
-use crate::accuser::has_key;
+use crate::accuser::{self, has_key};
 use crate::contacts::Contact;
+use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::handle::Shared;
 use crate::handover_store::{DiskHandovers, FOREIGN_BYTES_MAX, read_in};
 use crate::invitations::Invitation;
@@ -65,11 +66,34 @@ pub fn partners_of(ledger: LedgerId, base: &Replica) -> BTreeSet<LedgerId> {
 impl<H: Hook> Launcher<H> {
     /// Has every ledger of the offender's drop it, for verified evidence.
     pub fn accuse(&self, accusation: Accusation) {
+        self.open_case(accusation, false);
+    }
+
+    fn open_case(&self, accusation: Accusation, is_from_file: bool) {
         if self.validates() {
             let parcels = Parcel::accusing(&accusation, &self.shared.network());
             parcels.into_iter().for_each(|(to, parcel)| self.leave_parcel(to, parcel));
-            self.accuser.lock().open(accusation);
+            self.accuser.lock().open(accusation, is_from_file);
         }
+    }
+
+    pub fn recall_cases(&self) -> Result<()> {
+        let parse = |bytes: &[u8]| borsh::from_slice::<Vec<Accusation>>(bytes).ok();
+        let saved = Stored::read(&self.data.path().join(accuser::FILE), parse)?.whole().unwrap_or_default();
+        let network = self.shared.network();
+        saved.into_iter().filter(|one| one.verify(&network)).for_each(|one| self.open_case(one, true));
+        Ok(())
+    }
+
+    fn save_cases(&self) {
+        let Some(cases) = self.accuser.lock().take_unsaved() else { return };
+        let path = self.data.path().join(accuser::FILE);
+        self.pools.partners.run(move || {
+            if let Err(error) = files::write_file(&path, &encode(&cases), PRIVATE, Existing::Replace) {
+                tracing::warn!("evidence of double signing won't outlast a restart: {error:#}");
+            }
+            Ok(())
+        });
     }
 
     /// A base chain keeps its handovers in its own folder. So at a start, the lineages take over those of any that doesn't run.
@@ -118,6 +142,7 @@ impl Partners {
                 uninformed.insert(card.identity);
                 calls.extend(accusation.map(|accusation| (card, Frame::Accusation(accusation))));
             }
+            launcher.save_cases();
         }
         for (Card { identity, address, .. }, _) in &calls {
             self.called.insert(*identity, launcher.contacts.add(*identity, std::slice::from_ref(address)));

@@ -11,10 +11,8 @@ use chimera_types::*;
 use common::*;
 use serde_json::json;
 
-#[test]
-fn a_double_signer_is_dropped_by_a_ledger_that_its_witness_does_not_serve() {
-    let mut cluster = Cluster::new(&[0, 1], &[1, 2, 3, 4]);
-    [0, 2, 3, 4].into_iter().for_each(|number| cluster.start_first(number));
+/// Validator 1 sends validator 0 two votes for one height of the hotel's chain, until that has had its effect.
+fn sign_twice(cluster: &Cluster, has_effect: impl Fn() -> bool) {
     let (network, witness) = (cluster.network.clone(), cluster.card(0));
     let transport = Transport::new(Settings::new(network.id(), secret(1))).unwrap();
     let mut endpoint = transport.endpoint_for(&network, HOTEL).unwrap();
@@ -25,11 +23,33 @@ fn a_double_signer_is_dropped_by_a_ledger_that_its_witness_does_not_serve() {
         Vote { share: secret(1).share(network.scheme(), &statement.digest(&network, HOTEL)), statement }
     };
     let frames = [1, 2].map(|block| encode(&Message::Vote(vote(block), Vec::new())));
-    eventually("rail drops it", || {
+    eventually("the votes' effect", || {
         frames.iter().for_each(|frame| endpoint.send(witness.identity, frame.clone().into()));
         endpoint.poll(Some(Duration::from_millis(100)), &mut Vec::new()).unwrap();
-        cluster.ask(2, RAIL, |replica| replica.sets().latest(1).weight_of(&secret(1).identity())) == Some(0)
+        has_effect()
     });
+}
+
+fn rail_has_dropped_it(cluster: &Cluster) -> bool {
+    cluster.ask(2, RAIL, |replica| replica.sets().latest(1).weight_of(&secret(1).identity())) == Some(0)
+}
+
+#[test]
+fn a_double_signer_is_dropped_by_a_ledger_that_its_witness_does_not_serve() {
+    let mut cluster = Cluster::new(&[0, 1], &[1, 2, 3, 4]);
+    [0, 2, 3, 4].into_iter().for_each(|number| cluster.start_first(number));
+    sign_twice(&cluster, || rail_has_dropped_it(&cluster));
+}
+
+#[test]
+fn so_it_is_by_one_that_is_down_until_the_witness_has_restarted() {
+    let mut cluster = Cluster::new(&[0, 1], &[1, 2, 3, 4]);
+    cluster.start_first(0);
+    sign_twice(&cluster, || cluster.config(0).data_dir.join("accusations").exists());
+    cluster.stop(0);
+    cluster.start(0);
+    [2, 3, 4].into_iter().for_each(|number| cluster.start_first(number));
+    eventually("rail drops it", || rail_has_dropped_it(&cluster));
 }
 
 #[test]
