@@ -8,7 +8,7 @@
 
 **Fix.** Under rules 5 a side that has left sends its units home once it has all pages. It first puts the list's own units away, as it does for a move.
 
-**What stays.** Such a side doesn't send its shared units home by itself in a long outage. Pulls and moves still take them.
+**What stays.** Such a side doesn't send its shared units home by itself in a long outage. Pulls and moves still take them. The tester also saw that a booking beyond `max_per_account` stays `pending` on the base chain while the list is open, and nothing was tried against that.
 
 **Cost.** None.
 

@@ -185,20 +185,24 @@ impl History {
         }
     }
 
-    /// If a cancel took the last of `all` its legs after a revocation had taken others, it ended as cancelled. A
-    /// [`Fate`] has no order of releases.
-    pub fn end_by_last_cancel(&self, fate: &mut Fate, all: u8) {
-        let cancels = self.changes.iter().filter_map(|(time_ms, change)| match change {
+    /// If a cancel took the last of `all` its legs, it ended as cancelled, and this returns by when. A [`Fate`] has no order of
+    /// releases.
+    pub fn end_by_last_cancel(&self, fate: &mut Fate, all: u8) -> Option<u64> {
+        let cancels = Vec::from_iter(self.changes.iter().filter_map(|(time_ms, change)| match change {
             Change::Released(legs, None) => Some((*time_ms, *legs)),
+            Change::FoundCancelled(legs) if fate.revoked.is_empty() => Some((*time_ms, *legs)),
             _ => None,
-        });
-        if (fate.end.is_none() && !fate.revoked.is_empty() && all & !fate.released == 0)
-            && let Some((time_ms, legs)) = cancels.max()
-            && self.interventions().iter().all(|(earlier_ms, _)| *earlier_ms < time_ms)
-        {
-            fate.forget_releases(fate.revoked.iter().fold(legs, |rest, (revoked, _)| rest & !revoked));
+        }));
+        let gone = fate.revoked.iter().fold(0, |gone, (legs, _)| gone | legs);
+        let before = |time_ms| cancels.iter().filter(|own| own.0 < time_ms).fold(gone, |gone, (_, legs)| gone | legs);
+        let (time_ms, legs) =
+            cancels.iter().map(|&(at, legs)| (at, legs & !before(at))).filter(|own| own.1 != 0).max()?;
+        let is_last = self.interventions().iter().all(|(earlier_ms, _)| *earlier_ms < time_ms);
+        (fate.end.is_none() && all & !fate.released == 0 && is_last).then(|| {
+            fate.forget_releases(legs);
             fate.end = Some(End { state: BookingState::Cancelled, revocation: None, replaced_by: None });
-        }
+            time_ms
+        })
     }
 
     /// The first time at which it is shown to be confirmed, or 0.

@@ -338,7 +338,7 @@ fn sort_out(
     let (interventions, releases) = (history.interventions(), history.releases(moment.0));
     let is_revoked_by_leg =
         by_leg && (hold_until == 0 || history.at_tip.is_confirmed || history.fate(moment.0, None).0.is_confirmed);
-    let ((mut fate, ended_ms), replaces) =
+    let ((mut fate, mut ended_ms), replaces) =
         (history.fate(moment.0, is_revoked_by_leg.then_some(&holds)), history.refers_to.take());
     fate.is_confirmed &= hold_until > 0;
     if hold_until == 0 || fate.extended_to_ms <= hold_until {
@@ -347,7 +347,7 @@ fn sort_out(
     fate.forget_releases(released);
     // An operator's gateway doesn't show the other ledgers' legs.
     if let Some(all) = legs.filter(|_| history.is_told_in_full || !title.is_lost) {
-        history.end_by_last_cancel(&mut fate, all & !released);
+        ended_ms = ended_ms.or(history.end_by_last_cancel(&mut fate, all & !released));
     }
     Ok(Booking {
         partition,

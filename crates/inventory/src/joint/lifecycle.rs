@@ -145,7 +145,7 @@ impl Market<'_> {
     }
 
     /// A hold's open replacement, if that would outlast a deadline for cancelling, which binds once the hold is confirmed.
-    fn late_replacement(&self, hold: &Live) -> Option<Live> {
+    pub(super) fn late_replacement(&self, hold: &Live) -> Option<Live> {
         let open = self.partner(hold).filter(|_| self.book.summary.rules.originals_bind_replacements())?;
         (hold.first_deadline_ms(!open.answer.trailer.legs.spared)? < open.hold_until.0).then_some(open)
     }

@@ -214,6 +214,16 @@ impl Market<'_> {
             self.restore_fate(booking, &fate);
             amend(self);
         }
+        find(self).into_iter().for_each(|booking| self.end_late_replacement(booking));
+    }
+
+    /// If this is a confirmed hold or its open replacement, does what the confirmation did. No certificate shows that.
+    fn end_late_replacement(&mut self, booking: Live) {
+        let original = self.partner(&booking).filter(|partner| booking.replaces(partner)).unwrap_or(booking);
+        let is_confirmed = original.hold_until.0 == 0 && original.answer.verdict.expires_ms.is_some();
+        if let Some(open) = self.late_replacement(&original).filter(|_| is_confirmed) {
+            self.end(&open, BookingState::Cancelled);
+        }
     }
 
     /// Appends the records of a key that the book lacks, or does nothing to the book.

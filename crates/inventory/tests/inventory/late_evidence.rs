@@ -176,9 +176,11 @@ fn a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since() {
 fn a_late_cancel_frees_no_unit_that_a_standing_replacement_has() {
     let mut change = held_change();
     change["legs"][1] = json!({"ledger": "rail", "keep": 1});
-    for (end, old, left) in
-        [(cancel_seat("shorten"), [Booked, Replaced], [1, 0]), (amend("cancel", "undo", "old"), [Cancelled; 2], [0, 0])]
-    {
+    for (end, old, left) in [
+        (cancel_seat("shorten"), [Booked, Replaced], [1, 0]),
+        (amend("cancel", "undo", "old"), [Cancelled; 2], [0, 0]),
+        (with(cancel_seat("both"), "legs", vec![0, 1]), [Cancelled; 2], [0, 0]),
+    ] {
         for (op, states, units) in [("confirm", [old[1], Booked], [1, 1]), ("cancel", [old[0], Cancelled], left)] {
             let mut world = late_end(end.clone(), change.clone());
             assert_eq!(

@@ -254,3 +254,35 @@ fn a_hold_whose_original_the_ledgers_guess_differently_keeps_its_key() {
     disaster.recover(&papers(&shown, false));
     assert_eq!(["old", "b"].map(|key| disaster.kept.main().state(key)), [Booked, Revoked]);
 }
+
+/// Loses the last few of these, and recovers with their certificates. The replacement `new` must stay cancelled.
+fn assert_replacement_stays_cancelled(rules: Value, ops: [Value; 3]) {
+    for kept in 0..ops.len() {
+        let mut disaster = Disaster::after(|world| {
+            world.stock("hotel", "suite", "0-3", "hotel+rail");
+            set_rules(world, &["room"], rules.clone());
+            ops[..kept].iter().for_each(|op| _ = world.send(op.clone()));
+        });
+        let history = lose_all(&mut disaster, ops[kept..].to_vec());
+        disaster.recover(&papers(&history, true));
+        assert_eq!(disaster.kept.main().state("new"), Cancelled, "{kept}");
+        assert_as_before(&mut disaster, &["old", "new"]);
+    }
+}
+
+fn held_upgrade() -> Value {
+    let legs = json!([{"ledger": "hotel", "pools": ["suite"], "count": 1}, {"ledger": "rail", "keep": 1}]);
+    json!({"op": "book", "key": "new", "replaces": "old", "hold_ms": 600_000, "legs": legs})
+}
+
+#[test]
+fn a_lost_cancel_that_lists_every_leg_ends_the_held_replacement_too() {
+    let cancel = with(amend("cancel", "undo", "old"), "legs", vec![0, 1]);
+    assert_replacement_stays_cancelled(json!({"min_pools": 1}), [trip("old", 1), held_upgrade(), cancel]);
+}
+
+#[test]
+fn a_lost_confirmation_cancels_a_replacement_that_would_outlast_the_deadline() {
+    let ops = [with(trip("old", 1), "hold_ms", 600_000), held_upgrade(), amend("confirm", "pay", "old")];
+    assert_replacement_stays_cancelled(json!({"cancel_until_ms": 1}), ops);
+}
