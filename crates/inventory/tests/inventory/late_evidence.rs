@@ -218,3 +218,27 @@ fn a_lost_cancel_of_a_leg_shows_that_an_older_replacement_had_ended() {
         assert_eq!(counted(&mut disaster.kept), [1, 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the hold stays expired")]
+fn a_late_extension_brings_back_a_hold_that_has_expired_since() {
+    let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
+    let late = lose_all(&mut disaster, [with(amend("extend", "longer", "anna"), "hold_ms", 3_600_000)]);
+    assert_eq!(late[0].1.effect, Some(Effect::Extended));
+    let_expire(&mut disaster);
+    disaster.recover(&papers(&late, true));
+    assert_eq!(disaster.kept.main().state("anna"), Held, "the hold stays expired");
+}
+
+#[test]
+#[should_panic(expected = "no plan would be made")]
+fn a_late_cancel_is_reason_enough_for_a_plan() {
+    let mut disaster = Disaster::after(with_berths);
+    let (_, mut late) = certificates([&disaster.lose(amend("cancel", "undo", "old"))]).remove(0);
+    disaster.recover(&Vec::new());
+    let chain = disaster.kept.main();
+    let edge = edge_of(chain, HOTEL);
+    let (mut facts, _) = chain.app.examine(edge, &chain.sets, std::slice::from_mut(&mut late)).unwrap();
+    chain.app.add_kept(edge, &mut facts, &Default::default()).unwrap();
+    assert!(facts.has_late_booking(), "no plan would be made");
+}
