@@ -10,6 +10,6 @@
 
 **What is left.** Each word must still account for the units on their way, so a partition that pulls without a pause can delay such a refusal. A faulty validator can name just the wanted units, which leaves the booking `pending` until the pool is quiet, as before. `check` still says `busy` there.
 
-**Cost.** A survey has one more field, within its old limit of size.
+**Cost.** A survey has one more field. Its limit of size [has since gone](recalls-guessed-at-units.md).
 
 **Tests.** `a_booking_that_nothing_can_serve_is_refused_although_a_rivals_units_are_in_doubt` in `chimera/tests/openings/outcomes.rs`, and one in `surveys.rs`. The first passed without the fix at first, since a `latest` read showed the hold as pending before the validators did.

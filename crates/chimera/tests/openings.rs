@@ -7,6 +7,8 @@ mod common;
 mod outcomes;
 #[path = "openings/reads.rs"]
 mod reads;
+#[path = "openings/recalls.rs"]
+mod recalls;
 #[path = "openings/refusals.rs"]
 mod refusals;
 

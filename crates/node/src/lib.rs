@@ -55,6 +55,7 @@ mod shown;
 mod shutdown;
 mod sides;
 mod storage;
+pub mod survey;
 mod worker;
 mod writes;
 

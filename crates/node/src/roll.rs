@@ -11,22 +11,18 @@ use bytes::Bytes;
 use chimera_consensus::{Fit, Message};
 use chimera_inventory::Page;
 use chimera_net::{Endpoint, Event, Settings, Transport};
-use chimera_ops::Units;
 use chimera_ops::wire::PoolDigest;
 use chimera_types::{
-    Alias, Card, Handover, Hash, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature,
+    Card, Handover, Hash, Header, Identity, LedgerId, Network, PartitionId, Quorum, Secret, SetId, Signature,
     ValidatorSet, encode,
 };
 
 use crate::hindrances::{Hindrances, HindrancesQuestion};
 use crate::particulars::{LedgerTag, Particulars};
+use crate::survey::Survey;
 
-/// Longer ones are ignored, unless they bring a page, sides or demands.
+/// Longer ones are ignored, unless they bring a page, sides, demands or a survey.
 const BYTES_MAX: usize = 2_048;
-/// So many fit in an inquiry.
-pub const INQUIRY_POOLS_MAX: usize = 100;
-/// So many runs of units fit in a survey.
-pub const SURVEY_RUNS_MAX: usize = 200;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -100,26 +96,6 @@ pub struct SidesAnswer {
     pub openings: Option<Vec<(PartitionId, Quorum)>>,
 }
 
-/// What one ledger had decided in a partition that the caller can't follow, at one moment after the inquiry with this `number`.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Survey {
-    pub number: u64,
-    /// It travels as its [`Alias`].
-    #[borsh(deserialize_with = "Alias::or_id")]
-    pub partition: PartitionId,
-    pub ledger: LedgerId,
-    /// The set that it rests in, if the validator asked no other. Only a quorum of that set then shows that nothing is missing.
-    pub dormant_in: Option<SetId>,
-    /// By position in the inquiry, the units for sale of each pool that had none in doubt. Only an opened partition names any.
-    pub free: BTreeMap<u8, Units>,
-    /// The same for the other pools, together with their units in doubt.
-    pub possible: BTreeMap<u8, Units>,
-    /// Those of the pools that had units for sale, which the base chain can recall.
-    pub stocked: Vec<u8>,
-    /// How many transfers it had sent to each other partition, and received from it.
-    pub channels: BTreeMap<PartitionId, (u64, u64)>,
-}
-
 /// What a validator's state says of an admission.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Finding {
@@ -186,10 +162,12 @@ impl RollCall {
         let long = [
             RollCall::WhatHinders(HindrancesQuestion { demands: Default::default(), operator }),
             RollCall::Restore(0, None),
+            RollCall::Survey(Survey::new(0, PartitionId::listed(0), 0)),
             RollCall::Sides(SidesAnswer { stuck_at: None, handovers: Vec::new(), openings: None }),
         ];
         let may_be_long = || long.iter().any(|kind| bytes.first() == kind.encode().first());
-        (bytes.len() <= BYTES_MAX || may_be_long()).then(|| borsh::from_slice(bytes).ok())?
+        let message = (bytes.len() <= BYTES_MAX || may_be_long()).then(|| borsh::from_slice(bytes).ok())?;
+        message.filter(|message| !matches!(message, RollCall::Survey(survey) if !survey.is_in_bounds()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn share(net: &Net, pool: &str, units: &str, partition: &str) {
+pub(super) fn share(net: &Net, pool: &str, units: &str, partition: &str) {
     let rules = json!({"shared": true});
     operate(
         net,
@@ -17,13 +17,13 @@ fn share(net: &Net, pool: &str, units: &str, partition: &str) {
 }
 
 /// A room for these nights, and a seat of each partner.
-fn stay(key: &str, nights: &[&str], partners: &[&str]) -> Value {
+pub(super) fn stay(key: &str, nights: &[&str], partners: &[&str]) -> Value {
     let seats = partners.iter().map(|ledger| json!({"ledger": ledger, "pools": ["seats"], "count": 1}));
     let legs = Vec::from_iter([json!({"ledger": "hotel", "pools": nights, "count": 1})].into_iter().chain(seats));
     json!({"op": "book", "key": key, "legs": legs})
 }
 
-fn said(net: &Net, account: &str, request: Value) -> Value {
+pub(super) fn said(net: &Net, account: &str, request: Value) -> Value {
     let manifest = net.manifest();
     let gateway = if account == "marketplace" { &manifest.gateways[0] } else { &manifest.other_gateways[0] };
     let ask = || send(net, gateway, gateway.token.as_ref().unwrap_or(&manifest.token), request.clone());

@@ -1,4 +1,4 @@
-//! Judges a booking's caps before it pulls units, since an account may pull a unit in vain only a few times.
+//! Judges a booking's caps before it pulls or recalls units, since an account may pull a unit in vain only a few times.
 //!
 //! A booking that no units would help is sent at once with the counts. Its block checks that, and otherwise puts it off.
 
@@ -33,9 +33,12 @@ impl PullTask {
             self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&counted)));
             return None;
         }
-        let bundle = self.bundle();
-        let capped =
-            app.names_capped_pool(bundle).then(|| app.capped_pools_among(&pooled(own, pullable), bundle, &limiting));
+        let capped = app.names_capped_pool(self.bundle()).then(|| {
+            app.capped_pools_among(&pooled(own, pullable), self.bundle(), &limiting).or_else(|| {
+                let all = [pullable, &self.recallable(context)].concat();
+                app.capped_pools_among(&pooled(own, &all), self.bundle(), &limiting)
+            })
+        });
         let capped = capped.flatten().unwrap_or_default();
         if capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool)))) {
             self.ask_for_quota((capped, &limiting), Step::Forecast, peers, context);

@@ -44,20 +44,17 @@ impl PullTask {
         context.replica.app().shared_pools(bundle, ledger).into_iter().filter_map(digest).collect()
     }
 
-    /// At home: what the booking needs of the `silent` and closed sources besides the `pullable` units, if that may serve it.
+    /// At home: what validators have found in the sources where the account can't pull.
     ///
     /// A closed partition owes the account nothing, and one faulty validator can say that it has units. So a refusal waits
     /// for those no longer than a round waits for any source.
-    pub(super) fn plan_recalls(
-        &mut self,
-        silent: &[(PartitionId, LedgerId)],
-        own: (&[Option<Units>], &Headrooms<PoolDigest>),
-        pullable: &[(PartitionId, Supply)],
-        context: &Context,
-    ) -> Option<Recalls> {
-        let (since, recalled) = (self.pulling().begun, self.pulling().recalled);
+    pub(super) fn recallable(&mut self, context: &Context) -> Vec<(PartitionId, Supply)> {
+        if let Some(known) = &self.round.recallable {
+            return known.clone();
+        }
+        let (since, recalled, pools) = (self.pulling().begun, self.pulling().recalled, self.bundle().pools.len());
         let is_patient = recalled.is_none_or(|[first, _]| first.elapsed() < Duration::from_millis(DARK_AFTER_MS));
-        let round = &self.round;
+        let (silent, round) = (self.silent(), &self.round);
         let unfollowed =
             silent.iter().filter(|source| !round.followed.contains(source) || round.suspects.contains(source));
         let holders = Vec::from_iter(unfollowed.chain(round.closed.iter().filter(|_| is_patient)).copied());
@@ -67,13 +64,26 @@ impl PullTask {
             for (at, pool) in self.shared_pools(ledger, context) {
                 let units = context.shared.surveys.recallable((holder, (ledger, pool)), since, set);
                 if !units.is_empty() {
-                    supplies.entry(holder).or_insert_with(|| vec![Units::default(); own.0.len()])[at] = units;
+                    supplies.entry(holder).or_insert_with(|| vec![Units::default(); pools])[at] = units;
                 }
             }
         }
+        self.round.recallable.insert(Vec::from_iter(supplies)).clone()
+    }
+
+    /// At home: what the booking needs of the `silent` and closed sources besides the `pullable` units, if that may serve it.
+    pub(super) fn plan_recalls(
+        &mut self,
+        silent: &[(PartitionId, LedgerId)],
+        own: (&[Option<Units>], &Headrooms<PoolDigest>),
+        pullable: &[(PartitionId, Supply)],
+        context: &Context,
+    ) -> Option<Recalls> {
+        let mut supplies = BTreeMap::from_iter(self.recallable(context));
+        supplies.retain(|holder, _| silent.iter().chain(&self.round.closed).any(|(source, _)| source == holder));
         supplies.first_key_value()?;
         let all = Vec::from_iter(pullable.iter().cloned().chain(supplies.clone()));
-        let attempt = if recalled.is_some() { self.pulling().rounds } else { 0 };
+        let attempt = if self.pulling().recalled.is_some() { self.pulling().rounds } else { 0 };
         let needs = plan(self.bundle(), own, &all, attempt).ok()?.into_iter();
         let needs = needs.filter(|((source, _), _)| supplies.contains_key(source));
         Some(Recalls(

@@ -35,6 +35,8 @@ pub(super) struct Round {
     pub asked: Vec<Promise>,
     pub pullable: BTreeMap<PartitionId, Supply>,
     pub possible: BTreeMap<PartitionId, Supply>,
+    /// What a recall may find in the other holders. It is asked once, so that the caps are judged for the very same units.
+    pub recallable: Option<Vec<(PartitionId, Supply)>>,
     pub transits: Vec<(usize, Transit)>,
     /// How many transfers were decided to have arrived, by ledger, source and destination.
     pub received: BTreeMap<(LedgerId, PartitionId, PartitionId), u64>,

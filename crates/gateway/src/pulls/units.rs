@@ -7,7 +7,7 @@
 //! It can't see a source that is closed to the account, or an opened one that the account hasn't used,
 //! so the ledger's validators look at that in its place.
 
-use chimera_inventory::{Headrooms, Listing, Sight, Supply, first_available, plan, short_leg};
+use chimera_inventory::{Headrooms, Listing, Plan, Sight, Supply, first_available, plan, short_leg};
 use chimera_ops::wire::PoolRef;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
@@ -167,7 +167,18 @@ impl PullTask {
                 let Some(plan) = self.heed_caps(plan, (&own, &pullable), peers, context) else { return };
                 self.pull(plan, &pullable, promises);
             }
-            Err(_) => self.refuse_unless_in_doubt(own, &pullable, context),
+            Err(_) => {
+                // A recall is judged like a pull, since it takes units from where the operator has placed them.
+                if let Some(recalls) = self.plan_recalls(&self.silent(), (&own, &headrooms), &pullable, context) {
+                    self.doubt(Reason::Busy, recalls.holders());
+                    if self.fetch_policies(|_| true, context)
+                        || self.heed_caps(Plan::new(), (&own, &pullable), peers, context).is_none()
+                    {
+                        return;
+                    }
+                }
+                self.refuse_unless_in_doubt(own, &pullable, context)
+            }
         }
     }
 

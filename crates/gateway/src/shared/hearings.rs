@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_inventory::Admissions;
 use chimera_node::Handle;
-use chimera_node::roll::Survey;
+use chimera_node::survey::Survey;
 use chimera_types::{Identity, PartitionId};
 use parking_lot::Mutex;
 

@@ -1,16 +1,17 @@
 //! What validators have told a gateway of the shared pools in partitions that are closed to its account.
 //!
-//! While the partner is dark, nobody can confirm that such a partition is still closed. That doesn't matter to a pool which
-//! has no free units there. They also look at the opened holders that the gateway doesn't follow, whose units can be recalled.
+//! While the partner is dark, nobody can confirm that such a partition is still closed. That doesn't matter to a booking
+//! that its units can't serve. They also look at the opened holders that the gateway doesn't follow, whose units can be recalled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use chimera_node::roll::Survey;
-use chimera_ops::Units;
+use chimera_node::survey::Survey;
 use chimera_ops::wire::PoolDigest;
-use chimera_types::{Identity, LedgerId, PartitionId, Transit, ValidatorSet};
+use chimera_ops::{Run, Units};
+use chimera_types::trust::quorum;
+use chimera_types::{Identity, LedgerId, PartitionId, Transit, Validator, ValidatorSet};
 use parking_lot::Mutex;
 
 pub type Pool = (LedgerId, PoolDigest);
@@ -22,6 +23,8 @@ const LIFE: Duration = Duration::from_secs(10);
 struct Witness {
     asked: Instant,
     free: Units,
+    /// Those, and the units in doubt.
+    possible: Units,
     survey: Arc<Survey>,
 }
 
@@ -37,12 +40,9 @@ type Heard = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Witness>>;
 pub struct Surveys {
     /// By the partition whose validators are to be asked.
     wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
-    /// Of the surveys that found none of the pool's units in doubt.
     heard: Mutex<Heard>,
-    /// Of all surveys, which here count units in doubt as free.
-    bounds: Mutex<Heard>,
-    /// When the last survey was asked for that found units to recall. One validator's word will do for this, since a recall
-    /// in vain does no harm.
+    /// When the last survey was asked for that found units to recall, but couldn't name them. One validator's word will do for
+    /// this, since a recall in vain does no harm.
     stocked: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
 }
 
@@ -80,7 +80,7 @@ impl Looks<'_> {
         let mut surveys = Vec::from_iter(words.iter().map(|own| &*own.survey));
         surveys.sort_by_key(|survey| survey.partition);
         self.join_up_with(pool.0, &surveys)
-            .then(|| words.iter().fold(Units::default(), |all, own| all.union(&own.free)))
+            .then(|| words.iter().fold(Units::default(), |all, own| all.union(&own.possible)))
     }
 }
 
@@ -90,24 +90,19 @@ impl Surveys {
     }
 
     pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
-        for heard in [&self.heard, &self.bounds] {
-            heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
-        }
+        self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
         self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
     }
 
     /// Notes an answer to the inquiry about `pools` that was sent at the time `asked`.
-    pub fn note(&self, from: Identity, (asked, pools): (Instant, &[Pool]), survey: Survey) {
-        let survey = Arc::new(survey);
-        for (heard, said) in
-            [(&self.heard, &survey.free), (&self.bounds, &survey.free), (&self.bounds, &survey.possible)]
-        {
-            let said = said.iter().filter_map(|(&at, free)| Some((*pools.get(usize::from(at))?, free.clone())));
-            for (pool, free) in said.filter(|((ledger, _), _)| *ledger == survey.ledger) {
-                let witness = Witness { asked, free, survey: survey.clone() };
-                heard.lock().entry((survey.partition, pool)).or_default().insert(from, witness);
-            }
+    pub fn note(&self, from: Identity, (asked, pools): (Instant, &[Pool]), mut survey: Survey) {
+        let (units, survey) = (std::mem::take(&mut survey.units), Arc::new(survey));
+        let said = units.into_iter().filter_map(|(at, both)| Some((*pools.get(usize::from(at))?, both)));
+        for (pool, both) in said.filter(|((ledger, _), _)| *ledger == survey.ledger) {
+            let [free, doubtful] = both.map(Units::from);
+            let witness = Witness { asked, possible: free.union(&doubtful), free, survey: survey.clone() };
+            self.heard.lock().entry((survey.partition, pool)).or_default().insert(from, witness);
         }
         let mut stocked = self.stocked.lock();
         for &pool in survey.stocked.iter().filter_map(|&at| pools.get(usize::from(at))) {
@@ -115,24 +110,28 @@ impl Surveys {
         }
     }
 
-    /// The units of a pool that a recall may find in a holder, by the surveys `since` then.
+    /// The units of a pool that a recall may find in a holder, by the surveys `since` then. Any validator's word will do only
+    /// until a quorum has spoken, so a faulty one can't keep a booking asking for the wrong units.
     pub fn recallable(&self, place: (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Units {
-        let is_stocked = || self.stocked.lock().get(&place).is_some_and(|&asked| asked >= since);
-        self.free(place, since, set).or_else(|| is_stocked().then(Units::every)).unwrap_or_default()
+        self.free(place, since, set).unwrap_or_else(|| {
+            if self.stocked.lock().get(&place).is_some_and(|&asked| asked >= since) {
+                return Units::every();
+            }
+            let heard = self.heard.lock();
+            let words = heard.get(&place).into_iter().flat_map(BTreeMap::values).filter(|own| own.asked >= since);
+            words.fold(Units::default(), |all, own| all.union(&own.free))
+        })
     }
 
-    /// The units of a pool that a quorum has found for sale in a holder, `since` then.
-    pub fn free(&self, (holder, pool): (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Option<Units> {
+    /// Once a quorum has looked at a holder `since` then, the units of a pool that a quorum has found free there. They needn't
+    /// agree on the pool's other units.
+    pub fn free(&self, place: (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Option<Units> {
         let heard = self.heard.lock();
-        let witnesses = heard.get(&(holder, pool))?;
-        let said =
-            |validator: &Identity| witnesses.get(validator).filter(|own| own.counts(since, set)).map(|own| &own.free);
-        let mut versions = Vec::from_iter(witnesses.keys().filter_map(said));
-        versions.dedup();
-        versions
-            .into_iter()
-            .find(|&free| set.is_quorum(|validator| said(&validator.card.identity) == Some(free)))
-            .cloned()
+        let witnesses = heard.get(&place)?;
+        let word = |member: &Validator| witnesses.get(&member.card.identity).filter(|own| own.counts(since, set));
+        let words = set.validators.iter().filter_map(|member| Some((&word(member)?.free, member.weight.into())));
+        let needed = quorum(set.validators.iter().map(|member| u64::from(member.weight)).sum());
+        set.is_quorum(|member| word(member).is_some()).then(|| named_by(needed, words))
     }
 
     /// Whether a quorum shows that the `looks` have missed no free unit of the pool. Each validator's word must do that by
@@ -148,9 +147,8 @@ impl Surveys {
     /// All units that the `looks` may have missed of a pool that is busy, so that no two validators find it alike. The quorum
     /// that has found the fewest has a correct validator, whose word is all in this.
     pub fn at_most(&self, looks: &Looks, pool: Pool, set: &ValidatorSet) -> Option<Units> {
-        let (bounds, members) = (self.bounds.lock(), set.validators.iter().map(|member| member.card.identity));
-        let mut words =
-            Vec::from_iter(members.filter_map(|one| Some((one, looks.found_by(&one, &bounds, pool, set)?))));
+        let (heard, members) = (self.heard.lock(), set.validators.iter().map(|member| member.card.identity));
+        let mut words = Vec::from_iter(members.filter_map(|one| Some((one, looks.found_by(&one, &heard, pool, set)?))));
         words.sort_by_cached_key(|(_, units)| units.len());
         let (mut taken, mut all) = (BTreeSet::new(), Units::default());
         for (validator, units) in words {
@@ -164,9 +162,28 @@ impl Surveys {
     }
 }
 
+/// The units that words of the `needed` weight name.
+fn named_by<'a>(needed: u64, words: impl Iterator<Item = (&'a Units, i64)>) -> Units {
+    let mut changes = BTreeMap::<u32, i64>::new();
+    for (units, weight) in words {
+        for run in units.runs() {
+            *changes.entry(run.first.into()).or_default() += weight;
+            *changes.entry(u32::from(run.last) + 1).or_default() -= weight;
+        }
+    }
+    let (mut named, mut weight) = (Units::default(), 0);
+    for ((&first, change), &end) in changes.iter().zip(changes.keys().skip(1)) {
+        weight += change;
+        if weight as u64 >= needed {
+            named.insert(Run { first: first as u16, last: (end - 1) as u16 });
+        }
+    }
+    named
+}
+
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Card, Secret, SetId, Validator};
+    use chimera_types::{Card, Secret, SetId};
 
     use super::*;
 
@@ -174,6 +191,10 @@ mod tests {
     type Channels<'a> = &'a [(PartitionId, (u64, u64))];
     const SETTLED: [Channels; 2] =
         [&[(PartitionId::listed(0), (2, 5)), (PartitionId::listed(2), (3, 0))], &[(PartitionId::listed(1), (0, 3))]];
+
+    fn told(free: &str, doubtful: &str) -> [chimera_node::survey::Packed; 2] {
+        [free, doubtful].map(|units| units.parse::<Units>().unwrap_or_default().into())
+    }
 
     fn four() -> ValidatorSet {
         let card = |seed| Card::new("v".into(), "r".into(), "v:1".into(), &Secret::from_seed([seed; 32]));
@@ -204,8 +225,7 @@ mod tests {
                     partition: PartitionId::listed(partition),
                     ledger: 0,
                     dormant_in,
-                    free: exhausted.iter().map(|&at| (at, Units::default())).collect(),
-                    possible: BTreeMap::new(),
+                    units: exhausted.iter().map(|&at| (at, told("", ""))).collect(),
                     stocked: Vec::new(),
                     channels,
                 };
@@ -245,14 +265,25 @@ mod tests {
         let received = &BTreeMap::new();
         let looks = Looks { since: asked, seen: &[], unseen: &[holder], transits: &[], received, counted: none };
         let bounds = set.validators.iter().zip(["0-99", "1", "2-3", "3-4"]).map(|(validator, units)| {
-            let ((free, stocked, channels), possible) = (Default::default(), [(0, units.parse().unwrap())].into());
-            let survey =
-                Survey { number: 0, partition: holder, ledger: 0, dormant_in: None, free, possible, stocked, channels };
+            let survey = Survey { units: [(0, told("", units))].into(), ..Survey::new(0, holder, 0) };
             surveys.note(validator.card.identity, (asked, &[pool]), survey);
             surveys.at_most(&looks, pool, &set)
         });
         assert_eq!(Vec::from_iter(bounds), [None, None, "0-99".parse().ok(), "1-4".parse().ok()]);
         assert!(!surveys.complete(&looks, pool, &set));
+    }
+
+    #[test]
+    fn a_recall_goes_by_the_units_that_a_quorum_has_found_free_although_no_two_words_are_alike() {
+        let (set, surveys, asked) = (four(), Surveys::default(), Instant::now());
+        let (pool, holder) = ((0, PoolDigest::of("room")), PartitionId::listed(1));
+        let words = ["0-1", "3-5,9-65535", "4-5,8-65535", "5-6,9-65535"];
+        let found = set.validators.iter().zip(words).map(|(validator, free)| {
+            let survey = Survey { units: [(0, told(free, "2"))].into(), ..Survey::new(0, holder, 0) };
+            surveys.note(validator.card.identity, (asked, &[pool]), survey);
+            surveys.recallable((holder, pool), asked, &set).to_string()
+        });
+        assert_eq!(Vec::from_iter(found), ["0-1", "0-1,3-5,9-65535", "", "5,9-65535"]);
     }
 
     #[test]

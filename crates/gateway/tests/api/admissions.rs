@@ -173,6 +173,13 @@ fn so_is_a_booking_that_the_free_units_there_could_not_serve() {
 }
 
 #[test]
+fn a_room_that_is_not_free_there_is_refused_although_others_are() {
+    let cluster = admitted_in_a_cut();
+    let legs = json!([{"ledger": "hotel", "pools": ["room"], "units": [500]}]);
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &with(room_alone("that"), json!({"legs": legs}))), "refused");
+}
+
+#[test]
 fn an_account_that_the_ledgers_have_admitted_with_different_keys_is_invalid() {
     let cluster = Cluster::start();
     admit(&cluster, (HOTEL, "hotel"), "in", "tours", &["tours"]);

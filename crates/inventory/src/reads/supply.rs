@@ -259,26 +259,17 @@ impl Inventory {
         self.side(ledger).map_or(0, |side| side.decided().time_ms)
     }
 
-    /// A pool's units for sale, unless there might be more once the recent blocks are settled or dropped.
-    pub fn settled_supply(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> Option<Units> {
-        let Some((side, pool)) = self.find_pool(ledger, pool) else { return Some(Units::default()) };
-        Some(side.units_for_sale(pool))
-            .filter(|free| self.not_surely_booked(side, pool, now_ms).without(free).is_empty())
-    }
-
-    /// A pool's units for sale, and all that might be once the recent blocks are settled or dropped.
-    pub fn possible_supply(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> Units {
-        let all =
-            |(side, pool): (&Side, _)| side.units_for_sale(pool).union(&self.not_surely_booked(side, pool, now_ms));
-        self.find_pool(ledger, pool).map(all).unwrap_or_default()
+    /// The units of a pool that are free to leave now, and the others that might be once the recent blocks are settled or dropped.
+    pub fn free_and_doubtful(&self, ledger: LedgerId, pool: &PoolDigest, now_ms: u64) -> [Units; 2] {
+        let Some((side, pool)) = self.find_pool(ledger, pool) else { return Default::default() };
+        let for_sale = side.units_for_sale(pool);
+        let free = for_sale.without(&side.released_above(pool, self.height(None)));
+        let doubtful = for_sale.union(&self.not_surely_booked(side, pool, now_ms)).without(&free);
+        [free, doubtful]
     }
 
     pub fn has_unused_pulled_units(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
         self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.unclaimed(pool, false).is_empty())
-    }
-
-    pub fn has_units_for_sale(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {
-        self.find_pool(ledger, pool).is_some_and(|(side, pool)| !side.for_sale(pool).lowest(1).is_empty())
     }
 
     pub fn is_shared(&self, ledger: LedgerId, pool: &PoolDigest) -> bool {

@@ -291,7 +291,8 @@ fn units_that_only_an_undecided_block_takes_off_sale_are_possible() {
         };
         let block = chain.joint(vec![chain.batch(std::slice::from_ref(&op))]);
         assert_eq!(seen(chain), (0, 4), "{op}");
-        assert_ne!(chain.app.settled_supply(HOTEL, &PoolDigest::of("suite"), 0), Some(Units::default()), "{op}");
+        let [free, doubtful] = chain.app.free_and_doubtful(HOTEL, &PoolDigest::of("suite"), 0);
+        assert_eq!(free.union(&doubtful).len(), 4, "{op}");
         assert_eq!(chain.app.listings(&bundle, id("air+hotel")).len(), 1, "{op}");
         chain.decide(&[HOTEL], block);
         assert_eq!(seen(chain), (0, 0), "{op}");

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use chimera_node::roll::{INQUIRY_POOLS_MAX, RollCall, Survey};
+use chimera_node::roll::RollCall;
+use chimera_node::survey::{INQUIRY_POOLS_MAX, Survey};
 use chimera_types::{Identity, PartitionId, ValidatorSet};
 
 use crate::shared::{Closure, Pool};

@@ -1,11 +1,11 @@
-//! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which of the
-//! shared pools that it asks about have no free units there. Of an opened partition it always tells which are free, since a
+//! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which units
+//! of the shared pools that it asks about are free there. Of an opened partition it always tells that, since a
 //! gateway follows only those that its account has used. Of any other it tells only which pools have pulled units to spare.
 
 use std::collections::BTreeMap;
 
-use chimera_node::roll::{RollCall, SURVEY_RUNS_MAX, Survey};
-use chimera_ops::Units;
+use chimera_node::roll::RollCall;
+use chimera_node::survey::{Packed, Survey};
 use chimera_types::Alias;
 
 use super::hearing::{LIFE_MS, is_fresh};
@@ -69,17 +69,8 @@ fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Po
     let (app, shared, partition) = (context.replica.app(), context.shared, context.partition);
     let survey = |&ledger| {
         let own = pools.iter().filter(|(_, (own, pool))| *own == ledger && app.has_unused_pulled_units(ledger, pool));
-        let (stocked, (free, possible, channels)) = (Vec::from_iter(own.map(|&(at, _)| at)), Default::default());
-        (!stocked.is_empty()).then_some(Survey {
-            number,
-            partition,
-            ledger,
-            dormant_in: None,
-            free,
-            possible,
-            stocked,
-            channels,
-        })
+        let stocked = Vec::from_iter(own.map(|&(at, _)| at));
+        (!stocked.is_empty()).then(|| Survey { stocked, ..Survey::new(number, partition, ledger) })
     };
     let surveys = Vec::from_iter(context.ledgers().iter().filter_map(survey));
     if !surveys.is_empty() {
@@ -93,27 +84,13 @@ impl Request {
         let app = context.replica.app();
         let survey = |ledger| {
             let pools = self.pools.iter().filter_map(|(at, (own, pool))| (*own == ledger).then_some((*at, pool)));
-            let mut runs_left = if context.partition.is_opened() { SURVEY_RUNS_MAX } else { 0 };
-            let mut fit = |at, units: Units| {
-                runs_left = runs_left.checked_sub(units.runs().len())?;
-                Some((at, units))
-            };
-            let settled = |(at, pool)| fit(at, app.settled_supply(ledger, pool, context.wall_ms)?);
-            let free = BTreeMap::from_iter(pools.clone().filter_map(settled));
-            let others = pools.clone().filter(|(at, _)| !free.contains_key(at));
-            let possible = others.filter_map(|(at, pool)| fit(at, app.possible_supply(ledger, pool, context.wall_ms)));
-            let possible = possible.collect();
-            let stocked = pools.filter(|(_, pool)| app.has_units_for_sale(ledger, pool));
+            let units = pools.map(|(at, pool)| (at, app.free_and_doubtful(ledger, pool, context.wall_ms)));
             let channels = app.planned_peers(ledger).map(|peer| (peer, app.channel(ledger, peer)));
             Survey {
-                number: self.number,
-                partition: context.partition,
-                ledger,
                 dormant_in: self.barrier.is_none().then(|| context.replica.sets().latest(ledger).id),
-                free,
-                possible,
-                stocked: stocked.map(|(at, _)| at).collect(),
+                units: units.map(|(at, both)| (at, both.map(Packed::from))).collect(),
                 channels: channels.map(|(peer, counts)| (peer, (counts.sent, counts.received))).collect(),
+                ..Survey::new(self.number, context.partition, ledger)
             }
         };
         let asked = context.ledgers().iter().filter(|&&ledger| self.pools.iter().any(|(_, (own, _))| *own == ledger));
