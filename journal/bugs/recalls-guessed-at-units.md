@@ -6,7 +6,7 @@
 |---|---|
 | With 280 scattered rooms in an opened partition that the account had never used, a stay got no outcome, even if a room was free. | A survey had room for 200 runs of units, and left out the pools beyond that. |
 | With a rival's bundles in doubt in an outage, a stay didn't get the one free room. | A survey named no free unit of a pool that had any in doubt, and a quorum had to name the very same units. |
-| A booking of a taken seat by number stayed `pending` beside a closed partition of the genesis whose partner was dark. | Its survey said only whether a pool was empty. |
+| A booking of a taken seat by number stayed `pending` beside a closed partition of the genesis whose partner was dark, and so did one of a free seat in the second of two such partitions. | Its survey said only whether a pool was empty. |
 
 **Cause.** The gateway then assumed that the holder had every unit, and recalled the first choice among those, again and again. 0.4.0 got away with that in opened partitions, because a recall emptied the pool.
 
@@ -20,4 +20,4 @@
 
 **What is left.** The guess remains for the pulled units of a closed partition whose ledgers all answer. That delays a refusal by 3 s at most.
 
-**Tests.** Two in `chimera/tests/openings/recalls.rs`, `a_room_that_is_not_free_there_is_refused_although_others_are` in `gateway/tests/api/admissions.rs`, and one each in `surveys.rs` and `node/src/survey.rs`. The test of the outage passed without the fix at first, since its one hold lapsed after 10 s and ended the doubt.
+**Tests.** Three in `chimera/tests/openings/recalls.rs`, `a_room_that_is_not_free_there_is_refused_although_others_are` in `gateway/tests/api/admissions.rs`, and one each in `surveys.rs` and `node/src/survey.rs`. The test of the outage passed without the fix at first, since its one hold lapsed after 10 s and ended the doubt.

@@ -17,9 +17,9 @@ A partition of the genesis is recalled from too. It gives pulled units, and plac
 - Demanding a quorum's word that a closed partition has no pulled units would make each such refusal depend on a survey, of which an inquiry carries only 100 pools.
 
 **Cost.**
-- A refusal waits up to 3 s if a closed partition has pulled units that might serve. A booking that hears of none in time is still refused, as is the first one of a pool that its partition lacks.
+- A refusal waits up to 3 s if a closed partition has pulled units that might serve. A booking that hears of none in time is still refused. So was [the first one of a pool](first-booking-missed-pulled-units.md) that its partition lacked.
 - An account learns one bit more of a closed partition, and can make blocks there within its budget of pulls. In a long outage recalls end when pulls do, or they would use up the solo blocks.
 - A recalled unit has no claim. If another booking takes it first, the next recall follows a second later. If the booking gets another unit meanwhile, the recalled one stays on the base chain.
 - A booking that nothing can serve stays `pending` while an unfollowed holder has some of the pool's units in doubt at every survey.
 
-**Tests.** Two in `inventory/tests/inventory/homing.rs`, `a_recall_takes_only_the_placed_units_that_it_asks_for` in `first_use.rs`, and three in `gateway/tests/api/admissions.rs`, which used to expect `pending` beside a dark partner and now demand the outcome. Only the testers' scripts cover a gateway's recall from a partition whose partners are up. The simulator sends no recalls.
+**Tests.** Two in `inventory/tests/inventory/homing.rs`, `a_recall_takes_only_the_placed_units_that_it_asks_for` in `first_use.rs`, and three in `gateway/tests/api/admissions.rs`, which used to expect `pending` beside a dark partner and now demand the outcome. The simulator sends no recalls.

@@ -11,6 +11,8 @@ mod reads;
 mod recalls;
 #[path = "openings/refusals.rs"]
 mod refusals;
+#[path = "openings/searches.rs"]
+mod searches;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -29,6 +31,11 @@ const APART: &str = "name,region,air,bus,hotel,rail
 a,eu-west,1,0,0,0
 b,eu-west,0,1,0,0
 c,eu-west,0,0,1,1";
+/// With three ledgers the genesis lists every partition.
+const LISTED: &str = "name,region,air,hotel,rail
+a,eu-west,1,0,0
+b,eu-west,0,1,0
+c,eu-west,0,0,1";
 const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 
 fn up(marketplaces: &str) -> Net {
@@ -40,7 +47,7 @@ fn up_with(network: &str, marketplaces: &str) -> Net {
     let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
     std::fs::write(&file, network).unwrap();
     let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", marketplaces]);
-    for ledger in LEDGERS {
+    for ledger in LEDGERS.into_iter().filter(|ledger| network.contains(ledger)) {
         operate(
             &net,
             ledger,

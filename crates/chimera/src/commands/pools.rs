@@ -1,16 +1,19 @@
 //! Commands that read a ledger's pools: `pool` and `search`.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Operation, Outcome, PoolCounts, ReadPool, Search, Tally, Units};
+use chimera_ops::{Consistency, Operation, Outcome, PoolCounts, ReadPool, Request, Search, Tally, Units};
 use futures_util::future::try_join_all;
 
 use super::catalog;
 use super::output::{print_json, print_table, show, succeeded};
 use super::partitions::{Partitions, Reader};
 use super::target::{Accept, Connection, Target};
+
+const RECOUNT_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct PoolArgs {
@@ -128,20 +131,47 @@ pub async fn search(args: SearchArgs) -> Result<ExitCode> {
 /// shared pool has a free unit elsewhere.
 async fn free_with_shared(connection: &Connection, search: &Search) -> Result<Option<Tally>> {
     let whole = Search { cursor: None, limit: Some(PAGE_MAX), same_units: false, ..search.clone() };
-    let pools = succeeded(connection.send(Operation::Search(whole)).await?)?.pools.unwrap_or_default();
-    let sources = |of: &PoolCounts| {
-        let sources = of.elsewhere.iter().filter(|&(_, &free)| of.shared && free > 0);
-        Vec::from_iter(sources.map(|(partition, _)| partition.clone()))
+    let counts = async || {
+        anyhow::Ok(succeeded(connection.send(Operation::Search(whole.clone())).await?)?.pools.unwrap_or_default())
     };
-    if pools.iter().all(|of| sources(of).is_empty()) {
+    let mut pools = counts().await?;
+    loop {
+        // A partition that closes to the account meanwhile will never answer, and searches stop naming it.
+        let with_fewer_sources = async {
+            loop {
+                tokio::time::sleep(RECOUNT_PAUSE).await;
+                let later = counts().await?;
+                let is_kept = |(then, now): (_, &PoolCounts)| sources(then).all(|one| now.elsewhere.contains_key(one));
+                if !pools.iter().zip(&later).all(is_kept) {
+                    return anyhow::Ok(later);
+                }
+            }
+        };
+        pools = tokio::select! {
+            free = free_in_all(connection, search, &pools) => return free,
+            later = with_fewer_sources => later?,
+        };
+    }
+}
+
+/// The partitions from which a booking could pull units of this pool.
+fn sources(of: &PoolCounts) -> impl Iterator<Item = &String> {
+    of.elsewhere.iter().filter(|&(_, &free)| of.shared && free > 0).map(|(partition, _)| partition)
+}
+
+async fn free_in_all(connection: &Connection, search: &Search, pools: &[PoolCounts]) -> Result<Option<Tally>> {
+    if pools.iter().flat_map(sources).next().is_none() {
         return Ok(None);
     }
-    let free_in = async |partition, pool: &String| {
-        let read = ReadPool { partition, ledger: search.ledger.clone(), pool: pool.clone(), counts: false };
-        anyhow::Ok(units_in(&succeeded(connection.send(Operation::ReadPool(read)).await?)?.free))
+    let free_in = async |partition: &String, pool: &String| {
+        // Like `elsewhere`, this needs no answer from another partition's ledgers.
+        let consistency = (*partition != search.partition).then_some(Consistency::Local);
+        let (partition, ledger) = (partition.clone(), search.ledger.clone());
+        let read = Operation::ReadPool(ReadPool { partition, ledger, pool: pool.clone(), counts: false });
+        anyhow::Ok(units_in(&succeeded(connection.send(Request { consistency, ..read.into() }).await?)?.free))
     };
     let supplies = pools.iter().map(|of| {
-        let places = sources(of).into_iter().chain((of.free > 0).then(|| search.partition.clone()));
+        let places = sources(of).chain((of.free > 0).then_some(&search.partition));
         try_join_all(places.map(|partition| free_in(partition, &of.pool)))
     });
     let supplies = try_join_all(supplies).await?.into_iter();

@@ -1,11 +1,11 @@
-//! Bookings of shared rooms that lie in `air+hotel`, which the account has never used.
+//! Bookings of shared rooms that lie in a partition that the account has never used, or that is closed to it.
 
 use super::outcomes::{said, share, stay};
 use super::*;
 
 const NIGHTS: [&str; 3] = ["monday", "tuesday", "wednesday"];
 
-fn add(net: &Net, pool: &str, units: &str, partition: &str) {
+pub(super) fn add(net: &Net, pool: &str, units: &str, partition: &str) {
     let key = format!("{pool} {partition} {}", units.len());
     operate(
         net,
@@ -94,4 +94,41 @@ fn nor_does_one_beyond_the_accounts_limit() {
     let limit =
         json!({"op": "limit_account", "key": "cap", "ledger": "hotel", "account": "marketplace", "max_units": 1});
     recalls_nothing_beyond(limit, "account_limit");
+}
+
+/// The ledger removes the account. Returns once its gateway knows that the partition is closed to it.
+pub(super) fn close(net: &Net, ledger: &str, partition: &str) {
+    let removal =
+        json!({"op": "admit_account", "key": "out", "ledger": ledger, "account": "marketplace", "identities": []});
+    operate(net, ledger, removal);
+    let manifest = net.manifest();
+    let read =
+        json!({"op": "read_pool", "partition": partition, "ledger": "hotel", "pool": "seats", "consistency": "local"});
+    eventually("the closure", || post_to(&manifest.gateways[0].url, &manifest.token, &read)?.get("error").cloned());
+}
+
+#[test]
+fn a_pools_first_booking_gets_the_room_that_a_rival_has_pulled_into_a_closed_partition() {
+    let net = up_with(LISTED, "2");
+    close(&net, "rail", "hotel+rail");
+    for night in NIGHTS {
+        share(&net, night, "0", "hotel");
+        assert_eq!(said(&net, "marketplace-2", stay(night, &[night], &["rail"])), "committed");
+        let cancel = json!({"op": "cancel", "key": format!("c {night}"), "partition": "hotel+rail", "booking": night});
+        assert_eq!(said(&net, "marketplace-2", cancel), "committed");
+        // A pulled unit stays with its account for a second.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert_eq!(said(&net, "marketplace", stay(night, &[night], &["air"])), "committed");
+    }
+}
+
+#[test]
+fn a_room_is_recalled_from_that_one_of_two_closed_partitions_which_has_it() {
+    let net = up_with(LISTED, "2");
+    share(&net, "room", "0-2", "hotel+rail");
+    add(&net, "room", "3-5", "air+hotel+rail");
+    close(&net, "rail", "hotel+rail");
+    net.control().ask(Request::Kill("c".into())).unwrap();
+    let outcomes = [1, 4, 9].map(|room| said(&net, "marketplace", numbered(&format!("room {room}"), "room", room)));
+    assert_eq!(outcomes, ["committed", "committed", "unit_unavailable"]);
 }

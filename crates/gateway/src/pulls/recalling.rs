@@ -37,6 +37,21 @@ impl PullTask {
         }
     }
 
+    /// At home: since when inquiries can have named all of those. An earlier one says nothing of a pool that came later.
+    pub(super) fn knows_pools_since(&mut self, context: &Context) -> Instant {
+        let count = context.ledgers().iter().map(|&ledger| self.shared_pools(ledger, context).len()).sum();
+        let known = &mut self.pulling().shared_pools;
+        known.take_if(|(before, _)| *before < count);
+        known.get_or_insert((count, Instant::now())).1
+    }
+
+    /// At home: the closed partitions, if a pool has come since the round began. Nobody has asked them about that.
+    pub(super) fn unasked(&mut self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
+        let before = self.pulling().shared_pools;
+        let since = self.knows_pools_since(context);
+        if before.is_some_and(|(_, before)| before != since) { self.round.closed.clone() } else { Vec::new() }
+    }
+
     /// At home: each with its position.
     fn shared_pools(&mut self, ledger: LedgerId, context: &Context) -> Vec<(usize, PoolDigest)> {
         let bundle = &*self.bundle();

@@ -132,8 +132,8 @@ impl PullTask {
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
                     || context.shared.health.is_turned_away_from(source))
         };
-        let begun = self.pulling().begun;
-        let is_proven = |source| context.shared.exclusions.inquire((source, needed), begun, self.home);
+        let since = if needed == Closure::Confirmed { self.knows_pools_since(context) } else { self.pulling().begun };
+        let is_proven = |source| context.shared.exclusions.inquire((source, needed), since, self.home);
         let ledgers = Vec::from_iter(ledgers);
         let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers(ledger))));
         let peers = |ledger| &running[&ledger];

@@ -222,7 +222,7 @@ impl PullTask {
         let headrooms = self.headrooms(context);
         let verdict = plan(self.bundle(), (&own, &headrooms), &possible, 0);
 
-        let mut behind = Vec::new();
+        let mut behind = self.unasked(context);
         for &ledger in context.ledgers().iter() {
             let lacks_pool = !app.lacking_pools(self.bundle(), ledger).is_empty();
             let places = [home].into_iter().chain(lacks_pool.then(|| context.network.base_chain(ledger)));

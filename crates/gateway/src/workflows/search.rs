@@ -4,6 +4,7 @@
 //! A unit shows twice only if it moved in between, and then some
 //! partition has received more transfers than their source had sent. In that case the search waits for the source to
 //! catch up, and starts over. If that fails, or a partition can't be counted here, the page goes out without.
+//! One that is closed to the account is just left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -158,8 +159,9 @@ impl Search {
                 Some(_) => {}
             }
         }
+        let is_closed = view.is_shut_out && view.partition != view.network.base_chain(ledger);
         match self.lag {
-            None if view.partition.is_opened() && (view.is_shut_out || !view.is_ready(Some(ledger))) => {
+            None if is_closed || (view.partition.is_opened() && !view.is_ready(Some(ledger))) => {
                 match patient && view.shared.introductions.is_under_way(view.partition) {
                     true => Step::Wait(Stage::Counting(self)),
                     false => self.go_on(),
