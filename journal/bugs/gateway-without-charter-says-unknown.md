@@ -16,6 +16,8 @@ Only the client can know more, and one that has verified the booking has that ch
 
 **What no fix can reach.** A plain HTTP request that names nothing, for the reason above. A request that has 64 entries in `after` already has no room for the token.
 
+**Still open.** The token names a ledger only by its number, so a gateway with another charter of that number still says `unknown`. The manual forbids two such charters at one marketplace. A fix needs the charter's id in the token, which older gateways would refuse, and none was tried. `known-issues/scripts/other-charter-of-number-says-unknown` shows it.
+
 ## A gateway on an empty disk, after a removal
 
 The known issues said that such a gateway called a booking `unknown` too. That did not repeat: it answers `unauthorized`. The code did mean to take a partition for empty if no ledger was known to have ever admitted the account, but the look that it made was always true on a base chain.
