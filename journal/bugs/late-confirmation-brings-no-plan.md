@@ -1,18 +1,16 @@
-# Late evidence of a confirmation didn't bring its expired hold back
+# Late evidence of a confirmation doesn't bring its expired hold back
 
-**Found by** a model that tested recoveries for late evidence, with `late-confirmation-brings-no-plan`.
+**Found by** a model that tested recoveries for late evidence. **It is not fixed.**
 
-**How it showed.** A hold was in the backup, and its confirmation was lost, so it expired after the first recovery. Given both certificates, `recover plan` said that the ledger needs no recovery. With another reason for a plan, the paid booking stayed expired as well.
+**How it showed.** A hold was in the backup, and its confirmation was lost, so it expired after the first recovery. Given both certificates, `recover plan` said that the ledger needs no recovery. The paid booking stays expired. Its units stay off sale, on the first plan's doubtful list.
 
-**Cause.** A plan weighed only the kept bookings that stand, and its list could change only those.
+**Cause.** `Facts::has_late_booking` counts only bookings that the kept blocks lack. Counting this one too would halt the ledger for nothing: `Facts::compare` weighs only kept bookings that stand, and `restore_key` changes only those. With another reason for a plan, the booking stays expired as well.
 
-**Fix.** A confirmed booking can't expire, so the expiry is of the chain that had lost the confirmation. The plan takes such a hold for a lost booking, whose answer it reads from the kept blocks. So the existing weighing decides about later sales of its units, and about the booking that it replaces.
-Under rules 5 the book then takes the units again and appends a second change of state, if every ledger lists the confirmation. A cancel that found the hold expired makes it come back cancelled.
+**What was tried.** The plan took such a hold for a lost booking, and the book took its units again and appended a second change of state. That passed the script and five tests, and was undone after a model that tested it found two new faults:
 
-Two things had to follow. A certificate doesn't name its hold, so the amendments are now matched to their bookings before the contested units are gathered. And a gateway's disk can now show both an expiry and a confirmation, of which a later recovery must believe the confirmation.
+- A held replacement had expired, and the marketplace had cancelled it in vain to keep the original. The late plan then replaced the original and cancelled the replacement, so the traveler had neither. A vain cancel of one leg also ended the whole hold.
+- The hold came back [in a pool that had been revoked since](late-recovery-revives-booking-in-revoked-pool.md).
 
-**What stays.** A hold that has lapsed in the outage of this very recovery isn't brought back, since a second merge could still end it. Nor is one that was only extended.
+The first looks easy to mend. The second needs a record of finished revocations, which the state doesn't keep.
 
-**Cost.** A feed can show `booked` after `expired`, though only after a recovery. A plan reads the kept bookings twice if it has both unplaced amendments and lost bookings.
-
-**Tests.** The first five in `inventory/tests/inventory/late_evidence.rs`.
+**Tests.** `a_late_confirmation_brings_back_a_hold_that_has_expired_since` in `inventory/tests/inventory/late_evidence.rs` is expected to fail, as is the script `late-confirmation-brings-no-plan`. Two tests there guard against the faults above.

@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 5 the key of a successful confirmation doesn't come back if its booking is expired, which no confirmed booking can be. A repeat is then refused as `expired`, as it was before the second recovery. The check is in the execution and not in the plan, since a merge may still void the expiry.
 
-**Cost.** The paid booking stayed lost until [a later fix](late-confirmation-brings-no-plan.md). The plan still counts the key among those that it restores. The key of a lost extension still comes back with its first answer, since a hold can rightly expire after one.
+**Cost.** The paid booking [stays lost](late-confirmation-brings-no-plan.md), and the plan still counts the key among those that it restores. The key of a lost extension still comes back with its first answer, since a hold can rightly expire after one.
 
-**Test.** `a_late_confirmation_of_another_hold_under_the_key_is_not_answered_as_confirmed` in `inventory/tests/inventory/late_evidence.rs`.
+**Test.** `a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confirmed` in `inventory/tests/inventory/late_evidence.rs`.

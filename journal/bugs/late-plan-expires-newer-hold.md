@@ -10,11 +10,11 @@
 
 **What was rejected.** Leaving the cancel out of the plan would lose a proven change, and revoke the whole booking if a lost one had taken the leg's unit.
 
-**A second fix.** The hold still ended if it had a unit of the cancelled leg, or if the late evidence revoked or cancelled the original. It now takes over the units that it shares with whatever was cancelled, and outlasts a revocation of other units.
-`a_late_cancel_frees_no_unit_that_a_standing_replacement_has` and the test after it show that.
+**What remains.** The hold still ends if it has a unit of the cancelled leg, or if the late evidence revokes a leg, amends the original or ends it. Three tests that are expected to fail show that.
 
-**What remains.** It ends if it has a revoked unit, which the supplier has taken back. It also ends if the original had another replacement, or the customer would get both, and if the original was amended.
+**What was tried against that.** The hold took over the units that it shared with whatever was cancelled, and outlasted its original. That was undone, since a plan assumes that a held replacement has a standing original.
+A model's random stories showed that a further recovery from the old backup made such an unpaid hold `booked` if it had lost a leg, and revoked it if it had a held replacement of its own.
 
 **Cost.** In any recovery, a replacement that ends in this way counts among the changed bookings, and its units are no longer listed as doubtful. A list of 0.4.0 that is carried out after the upgrade may leave such a hold open until its deadline.
 
-**Test.** `a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since` in `inventory/tests/inventory/late_evidence.rs`. The two tests after it guard what had held before.
+**Test.** `a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since` in `inventory/tests/inventory/late_evidence.rs`. `a_late_cancel_frees_no_unit_that_a_standing_replacement_has` and `a_lost_cancel_of_a_leg_shows_that_an_older_replacement_had_ended` guard what had held before.

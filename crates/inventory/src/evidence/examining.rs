@@ -135,8 +135,7 @@ impl Inventory {
         examiner.facts.operations =
             operations.map(|body| (abridged(&body.digest(&mut Vec::new())), body.clone())).collect();
         let appraisals = dossiers.iter_mut().map(|dossier| examiner.examine(dossier)).collect();
-        let mut facts = examiner.facts;
-        self.search_kept(edge, &mut facts).map(|()| (facts, appraisals))
+        Some((examiner.facts, appraisals))
     }
 
     fn pool_names_at(&mut self, edge: Edge) -> Option<Vec<String>> {

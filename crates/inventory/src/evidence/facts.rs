@@ -127,8 +127,6 @@ pub struct History {
     pub kept: Option<Kept>,
     /// Its answer is in a kept block that a merge may void.
     pub may_be_kept: bool,
-    /// The kept blocks have let it [expire](super::expired), although it was confirmed.
-    pub has_expired: bool,
     pub at_tip: AtTip,
 }
 
@@ -262,8 +260,6 @@ impl History {
                 Change::Ended(end) => ends.push((*time_ms, end.clone())),
             }
         }
-        // Only a chain that had lost the confirmation can have let it expire.
-        ends.retain(|(_, end)| !(fate.is_confirmed && end.state == BookingState::Expired));
         let fullest = ends.iter().max_by_key(|(_, end)| end.revocation.is_some() || end.replaced_by.is_some());
         fate.end = fullest.map(|(_, end)| end.clone());
         (fate, ends.iter().map(|&(time_ms, _)| time_ms).min())
@@ -329,8 +325,7 @@ impl Facts {
     pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
         let booked = self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds);
         let moved = self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds);
-        let assigned = self.keys.values().flat_map(|history| &history.attested);
-        let attested = self.attestations.0.values().flatten().chain(assigned).flat_map(|own| &own.holds);
+        let attested = self.attestations.0.values().flatten().flat_map(|own| &own.holds);
         for held in booked.chain(moved).chain(attested).chain(self.unplaced.values().flat_map(|(_, holds)| holds)) {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
@@ -339,8 +334,7 @@ impl Facts {
 
     /// The proven bookings that the kept blocks lack.
     fn lost_bookings(&self) -> impl Iterator<Item = &Answered> {
-        let answers =
-            self.keys.values().filter(|own| own.has_expired || !own.may_be_kept).flat_map(|own| &own.answered);
+        let answers = self.keys.values().filter(|own| !own.may_be_kept).flat_map(|own| &own.answered);
         answers.filter(|answered| answered.is_booking())
     }
 

@@ -15,7 +15,6 @@ pub mod attested;
 pub mod dossier;
 pub mod earlier;
 pub mod examining;
-pub mod expired;
 pub mod facts;
 pub mod gateway;
 pub mod guessing;

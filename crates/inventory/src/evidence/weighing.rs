@@ -111,17 +111,6 @@ impl Booking {
         cancelled.any(|(legs, _)| legs & self.legs & !earlier != 0 && self.legs & !legs != 0)
     }
 
-    /// Whether it was held only after its original had ended, on a chain that had lost that end.
-    fn outlasts(&self, original: &Booking) -> bool {
-        let shares_unit = || units_of(original.unreleased()).into_iter().any(|unit| self.leg_with(unit) != 0);
-        original.ended_ms.is_some_and(|ended_ms| ended_ms < self.moment.0)
-            && match original.fate.end.as_ref().map(|end| end.state) {
-                Some(BookingState::Cancelled) => true,
-                Some(BookingState::Revoked) => !shares_unit(),
-                _ => false,
-            }
-    }
-
     /// Gives its kept legs what they had in the booking that it replaces, once.
     fn inherit_from(&mut self, old: &Booking) {
         let Some(made) = self.made.as_mut().filter(|_| !self.keeps.is_empty()) else { return };
@@ -220,7 +209,6 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
             // It may be what has replaced it.
             Some(End { state: BookingState::Replaced, replaced_by: None, .. }) => {}
             Some(_) if old.is_overtaken => new.close_replacement(ledger, time_ms),
-            Some(_) if new.outlasts(old) => {}
             Some(end) => new.fate.end = Some(end.clone()),
             // A cancel found some of its legs gone, so it had been either confirmed or cancelled.
             None if new.fate.released != 0 && new.standing().next().is_some() => new.close_replacement(ledger, time_ms),

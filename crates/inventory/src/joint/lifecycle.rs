@@ -13,7 +13,7 @@ use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Verdict};
 use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
 use crate::records::format::{LegNotes, Link, Name, Ordinal, Revocation, Role};
-use crate::records::live::{Live, NotLive, common, legs_of, only_in, why_not_live};
+use crate::records::live::{Live, NotLive, legs_of, only_in, why_not_live};
 use crate::state::book::BookSummary;
 use crate::state::events::Event;
 use crate::state::holds::Turn;
@@ -183,7 +183,7 @@ impl Market<'_> {
     /// Ends a booking in favour of its held replacement.
     pub fn supersede(&mut self, original: &Live, hold: &Live) {
         let kept = hold.holds().iter().filter(|held| hold.answer.trailer.legs.kept >> held.leg & 1 == 1);
-        self.hand_on(original, &common(&Vec::from_iter(kept.cloned()), original.holds()), hold.ordinal);
+        self.hand_on(original, &Vec::from_iter(kept.cloned()), hold.ordinal);
         self.release(&[original], Some(hold), BookingState::Replaced, None);
     }
 
@@ -216,15 +216,11 @@ impl Market<'_> {
         Ok(Effect::Released)
     }
 
-    /// The booking has other legs too. Only a recovery leaves it an open replacement, which takes over the units that it shares.
+    /// The booking has other legs too, and no partner that has a unit of these.
     pub fn release_legs(&mut self, booking: &Live, legs: u8, why: Option<&Revocation>) {
         debug_assert!(booking.legs() & legs != 0 && booking.legs() & !legs != 0);
-        let mut going = Vec::from_iter(booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).cloned());
+        let going = Vec::from_iter(booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).cloned());
         self.count_amendment(&going);
-        if let Some(open) = self.partner(booking).filter(|open| open.replaces(booking)) {
-            self.hand_on(booking, &common(&going, open.holds()), open.ordinal);
-            going = only_in([&going[..]], [open.holds()]);
-        }
         self.free(&going);
         self.count(booking.name.account, &self.counted(booking.ordinal, &going), u64::saturating_sub);
         self.record(&booking.name, Event::Released(booking, legs, why));

@@ -20,7 +20,7 @@ use crate::pools::change::UNKNOWN_POOL;
 use crate::records::Found;
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Label, Link, Name, Ordinal, Revocation, Role};
-use crate::records::live::{Live, common, legs_of};
+use crate::records::live::{Live, legs_of};
 use crate::state::events::Event;
 
 /// What a story counts toward a block's step, besides its pools. It makes several records.
@@ -74,6 +74,14 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
         revoked: fates().flat_map(|fate| &fate.revoked).map(|(legs, why)| (legs & released, why.clone())).collect(),
         end: end.or(disputed),
     }
+}
+
+/// Whether `other` has a unit of these `legs` of the booking.
+fn shares_units(booking: &Live, legs: u8, other: &Live) -> bool {
+    booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).any(|held| {
+        let mut alike = other.holds().iter().filter(|own| (own.ledger, own.pool) == (held.ledger, held.pool));
+        alike.any(|own| !own.units.intersection(&held.units).is_empty())
+    })
 }
 
 /// Whether cancelled legs, amendments and a confirmation can have made the attested booking of this bundle.
@@ -153,11 +161,7 @@ impl Market<'_> {
         };
         let answer = || self.book.records.answer(self.book.records.find(&name(self)?, Ordinal::MAX).first?.0);
         let is_second = title.kind == Kind::Moved;
-        let is_kept = title.is_lost && !is_second && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms);
-        let was_confirmed = versions.iter().flatten().any(|story| story.fate.is_confirmed);
-        let may_revive = is_kept && was_confirmed && self.book.summary.rules.restores_expired_holds();
-        let expired = name(self).filter(|_| may_revive).and_then(|name| Live::before_expiry(&self.book.records, name));
-        if is_kept && expired.is_none() {
+        if title.is_lost && !is_second && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms) {
             // Every ledger has kept its block after all.
             return;
         }
@@ -180,12 +184,7 @@ impl Market<'_> {
         }
         let mut booking = if title.is_lost { None } else { find(self) };
         let fate = agreed_fate(versions, booking.as_ref(), &self.ledgers);
-        let restored = match expired {
-            Some((hold, _)) => self.revive(hold, versions, &fate),
-            None if title.is_lost => self.restore_answer((title, key.clone()), versions, &fate, index),
-            None => None,
-        };
-        if restored.is_some() {
+        if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
             booking = find(self);
         }
         let unchanged = Fate::default();
@@ -253,7 +252,9 @@ impl Market<'_> {
             let found = other.as_ref().map(|other| self.book.records.find(other, Ordinal::MAX));
             let state = found.as_ref().and_then(|found| Some(found.booking(&self.book.records)?.3));
             let confirms = matches!(answer.verdict.effect, Some(Effect::Confirmed | Effect::AlreadyConfirmed));
-            if (confirms && state == Some(BookingState::Expired)) && self.book.summary.rules.restores_expired_holds() {
+            if (confirms && state == Some(BookingState::Expired))
+                && self.book.summary.rules.restores_no_void_confirmations()
+            {
                 // The hold has run out since an earlier recovery, so a repeat must be refused.
                 return None;
             }
@@ -270,8 +271,12 @@ impl Market<'_> {
             original =
                 other.filter(|_| is_open).and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
             original = original.filter(|original| self.partner(original).is_none());
-            amended = self.lasting_amendments(versions, &answer, fate);
-            if !self.take_back((account, self.book.records.len(), &answer), (fate, &amended), original.as_ref()) {
+            amended = self.amendments_in(versions);
+            amended.retain(|change| {
+                (fate.keeps(change.leg) && (title.kind == Kind::Booking || fate.is_confirmed))
+                    && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
+            });
+            if !self.take_back((account, &answer), (fate, &amended), original.as_ref()) {
                 // The ledgers may have guessed differently what a hold replaces.
                 let guesser = all.iter().rposition(|made| made.refers_to.is_some());
                 let slot = guesser.filter(|_| is_open && self.book.summary.rules.restores_replacements_exactly())?;
@@ -281,42 +286,16 @@ impl Market<'_> {
         }
         let probe = self.book.records.probe(account, &name.key);
         let size = self.record(&name, Event::Answered(probe, role, &answer));
-        self.book.summary.usage_mut(account).add(size, false);
+        let held = (0..self.sides.len()).map(|slot| self.units_held(account, slot)).sum();
+        let usage = self.book.summary.usage_mut(account);
+        usage.add(size, false);
+        usage.note_units(held);
         original.into_iter().for_each(|original| self.link(original, name.clone()));
-        self.record_sequel(name, ended.as_ref().unwrap_or(fate), &amended);
-        Some(())
-    }
-
-    /// Confirms a hold that has expired since an earlier recovery lost that, or does nothing to the book.
-    fn revive(&mut self, mut hold: Live, versions: &Versions, fate: &Fate) -> Option<()> {
-        (fate.is_confirmed && self.partner(&hold).is_none() && !self.has_lapsed(&hold)).then_some(())?;
-        let amended = self.lasting_amendments(versions, &hold.answer, fate);
-        self.take_back((hold.name.account, hold.ordinal, &hold.answer), (fate, &amended), None).then_some(())?;
-        self.sides.iter_mut().for_each(|side| side.state.note_kept(hold.holds()));
-        // It is no open hold, so undoing this record must not make it one.
-        hold.hold_until = Var(0);
-        self.set_state(&hold, BookingState::Booked, None);
-        self.record_sequel(hold.name, fate, &amended);
-        Some(())
-    }
-
-    /// Those of the legs that a restored booking keeps, if it is permanent.
-    fn lasting_amendments(&mut self, versions: &Versions, answer: &Answer, fate: &Fate) -> Vec<Amended<Var>> {
-        let mut amended = self.amendments_in(versions);
-        amended.retain(|change| {
-            (fate.keeps(change.leg) && (answer.verdict.expires_ms.is_none() || fate.is_confirmed))
-                && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
-        });
-        amended
-    }
-
-    fn record_sequel(&mut self, name: Name, fate: &Fate, amended: &[Amended<Var>]) {
-        let held = (0..self.sides.len()).map(|slot| self.units_held(name.account, slot)).sum();
-        self.book.summary.usage_mut(name.account).note_units(held);
-        self.record_fate(name.clone(), fate);
+        self.record_fate(name.clone(), ended.as_ref().unwrap_or(fate));
         if let Some(Ok(booking)) = amended.first().map(|_| Live::find(&self.book.records, name, Ordinal::MAX)) {
             amended.iter().for_each(|change| self.record_amendment(&booking, change));
         }
+        Some(())
     }
 
     /// The answer of which these are the ledgers' parts, if they fit together.
@@ -361,14 +340,14 @@ impl Market<'_> {
     /// Takes the units that a booking still had after these amendments, unless another has one.
     fn take_back(
         &mut self,
-        (account, ordinal, answer): (Var, Ordinal, &Answer),
+        (account, answer): (Var, &Answer),
         (fate, amended): (&Fate, &[Amended<Var>]),
         original: Option<&Live>,
     ) -> bool {
         let mut now = Answer { holds: answer.holds.clone(), ..Answer::default() };
         amended.iter().for_each(|change| change.apply_to(&mut now));
         now.holds.retain(|held| fate.keeps(held.leg));
-        self.take_again((account, ordinal), &now.holds, original.map_or(&[], Live::holds))
+        self.take_again((account, self.book.records.len()), &now.holds, original.map_or(&[], Live::holds))
     }
 
     /// Appends the changes of a booking that was just restored. It has taken only the units that it keeps.
@@ -425,9 +404,11 @@ impl Market<'_> {
         // A replacement that may have ended the booking frees these legs with the rest.
         let may_be_replaced = fate.end.is_some() && self.partner(&booking).is_some();
         let release = |market: &mut Self, booking: &Live, legs, why: Option<&Revocation>| {
+            let may_spare = why.is_none() && market.book.summary.rules.restored_cancels_spare_replacements();
             match market.partner(booking) {
                 Some(original) if booking.replaces(&original) => return,
-                Some(open) if market.outlasts(&open, (booking, legs), why.is_some()) => {}
+                // It was made since an earlier recovery, or else the lists end it.
+                Some(open) if may_spare && !shares_units(booking, legs, &open) => {}
                 Some(open) => {
                     market.end_because(&open, why.map_or(BookingState::Expired, |_| BookingState::Revoked), why)
                 }
@@ -441,29 +422,11 @@ impl Market<'_> {
             (end.state == BookingState::Replaced && partner.replaces(&booking))
                 && end.replaced_by.as_ref().is_none_or(|key| *key == partner.name.key.to_string())
         };
-        let is_revoked = end.state == BookingState::Revoked;
-        let may_spare = fate.end.is_some() && (is_revoked || end.state == BookingState::Cancelled);
-        match self.partner(&booking) {
-            Some(replacement) if may_follow(&replacement) => self.supersede(&booking, &replacement),
-            Some(open) if may_spare && self.outlasts(&open, (&booking, u8::MAX), is_revoked) => {
-                self.hand_on(&booking, &common(booking.holds(), open.holds()), open.ordinal);
-                self.release(&[&booking], Some(&open), end.state, end.revocation.as_ref());
-                // Followers are then told the deadline of the units that it has taken over.
-                let link = Link { original: Var(booking.ordinal), replacement: Var(open.ordinal) };
-                [&booking.name, &open.name].into_iter().for_each(|name| _ = self.record(name, Event::Linked(link)));
-            }
-            _ => self.end_because(&booking, end.state, end.revocation.as_ref()),
+        match self.partner(&booking).filter(may_follow) {
+            Some(replacement) => self.supersede(&booking, &replacement),
+            None => self.end_because(&booking, end.state, end.revocation.as_ref()),
         }
         self.name_replacer(&booking, end);
-    }
-
-    /// Whether an open replacement stands when its original loses these legs. The lists have ended it before, unless it was
-    /// made since an earlier recovery.
-    fn outlasts(&self, open: &Live, (original, legs): (&Live, u8), is_revoked: bool) -> bool {
-        let going = Vec::from_iter(original.holds().iter().filter(|held| legs >> held.leg & 1 == 1).cloned());
-        (self.book.summary.rules.restored_releases_spare_replacements() && open.replaces(original))
-            && !(self.has_lapsed(open) || self.has_lapsed(original))
-            && (!is_revoked || common(&going, open.holds()).is_empty())
     }
 
     /// Feeds take the key of the next record for the replacer's. So a link that joins nothing follows, under that key, or

@@ -104,13 +104,6 @@ impl Live {
         Ok(Live { ordinal, name, hold_until, answer, link, links, released: found.released_legs(ordinal) })
     }
 
-    /// An expired hold as it last stood, and the record of its expiry.
-    pub fn before_expiry(records: &Records, name: Name) -> Option<(Live, Ordinal)> {
-        let found = records.find(&name, Ordinal::MAX);
-        let ((.., BookingState::Expired), (expiry, ..)) = (found.booking(records)?, found.status?) else { return None };
-        Some((Live::find(records, name, expiry).ok()?, expiry))
-    }
-
     pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {
         Live::find(records, records.head(ordinal)?.name, end).ok().filter(|live| live.ordinal == ordinal)
     }
@@ -178,9 +171,4 @@ pub fn only_in<'a>(
         pools.entry((held.ledger, held.pool)).and_modify(|all| all.units = all.units.without(&held.units));
     }
     pools.into_values().filter(|held| !held.units.is_empty()).collect()
-}
-
-/// The units that both have.
-pub fn common(one: Holds, other: Holds) -> Vec<Held<Var>> {
-    only_in([one], [&only_in([one], [other])[..]])
 }

@@ -1,7 +1,7 @@
 //! Evidence that a second recovery gets is older than what the ledger has done since the first.
 
 use chimera_ops::BookingState::*;
-use chimera_ops::{Effect, Reason};
+use chimera_ops::{BookingState, Effect, Reason};
 use serde_json::{Value, json};
 
 use crate::disaster::*;
@@ -26,52 +26,68 @@ fn let_expire(disaster: &mut Disaster) {
 }
 
 #[test]
-fn a_late_confirmation_brings_back_a_hold_that_has_expired_since() {
+fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confirmed() {
     for has_operations in [true, false] {
-        let keys = ["anna", "cancelled", "unpaid"];
-        let mut disaster = Disaster::after(|world| keys.iter().for_each(|key| _ = world.send(hold(key))));
-        let late = lose_all(&mut disaster, [pay("anna"), pay("cancelled")]);
-        let_expire(&mut disaster);
-        assert_eq!(disaster.kept.send(amend("cancel", "undo", "cancelled")).effect, Some(Effect::AlreadyExpired));
-        let plan = disaster.recover(&papers(&late, has_operations));
-        let Disaster { lost, kept } = &mut disaster;
-        assert_eq!((keys.map(|key| kept.main().state(key)), counted(kept)), ([Booked, Cancelled, Expired], [1, 1]));
-        assert_eq!(kept.main().app.read_booking(ACCOUNT, "anna"), lost.main().app.read_booking(ACCOUNT, "anna"));
-        assert_eq!((kept.send(pay("anna")).effect, &*plan.lists("room")[0]), (Some(Effect::Confirmed), "1-9"));
-        kept.send(amend("cancel", "last", "anna"));
-        assert_eq!(counted(kept), [0, 0]);
+        let mut disaster = Disaster::after(|world| {
+            world.send(with(trip("anna", 1), "hold_ms", 60_000));
+            world.send(with(trip("ben", 1), "hold_ms", 600_000));
+        });
+        let payments = ["anna", "ben"].map(|key| amend("confirm", &format!("pay-{key}"), key));
+        let late = lose_all(&mut disaster, payments.clone());
+        disaster.recover(&Vec::new());
+        disaster.kept.main().time_ms += 120_000;
+        disaster.resume();
+        disaster.recover(&papers(&late, has_operations));
+        assert_eq!(["anna", "ben"].map(|key| disaster.kept.main().state(key)), [Expired, Booked]);
+        let answers = payments.map(|op| disaster.kept.send(op)).map(|outcome| (outcome.effect, outcome.reason));
+        assert_eq!(answers, [(None, Some(Reason::Expired)), (Some(Effect::Confirmed), None)]);
     }
 }
 
 #[test]
-fn an_expired_hold_whose_unit_is_sold_again_comes_back_revoked() {
+#[should_panic(expected = "the paid hold stays expired")]
+fn a_late_confirmation_brings_back_a_hold_that_has_expired_since() {
     let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
     let late = lose_all(&mut disaster, [pay("anna")]);
     let_expire(&mut disaster);
-    disaster.kept.send(json!({"op": "reopen", "key": "doubtful", "ledger": "hotel", "pools": ["room"], "units": [0]}));
-    disaster.kept.order(with(move_rooms("home", 0, "hotel+rail", "hotel"), "count", 10));
+    disaster.recover(&papers(&late, true));
+    assert_eq!(disaster.kept.main().state("anna"), Booked, "the paid hold stays expired");
+}
+
+/// What becomes of Anna's paid hold if its pool is revoked between the two recoveries.
+fn after_flood(is_hold_kept: bool) -> BookingState {
+    let mut disaster = Disaster::after(|world| _ = is_hold_kept.then(|| world.send(hold("anna"))));
+    let late = lose_all(&mut disaster, [hold("anna"), pay("anna")]);
+    let_expire(&mut disaster);
+    let flood = json!({"op": "revoke", "key": "flood", "ledger": "hotel", "pools": ["room"], "reason": "flood"});
+    assert_eq!(disaster.kept.send(flood).reason, None);
     disaster.resume();
-    let room = json!({"op": "book", "key": "ben", "legs": [{"ledger": "hotel", "pools": ["room"], "units": [0]}]});
-    assert_eq!(disaster.kept.send(room).reason, None);
-    disaster.recover(&papers(&late, false));
-    assert_eq!(
-        [("hotel+rail", "anna"), ("hotel", "ben")].map(|(at, key)| disaster.kept.chain(at).state(key)),
-        [Revoked, Booked]
-    );
-    assert_eq!(counted(&mut disaster.kept), [0, 0]);
+    disaster.recover(&papers(&late[usize::from(is_hold_kept)..], true));
+    disaster.kept.main().state("anna")
 }
 
 #[test]
-fn a_late_confirmation_of_an_expired_replacement_ends_its_original() {
+fn an_expired_hold_does_not_come_back_in_a_pool_that_was_revoked_since() {
+    assert!(matches!(after_flood(true), Expired | Revoked));
+}
+
+#[test]
+#[should_panic(expected = "it stands in a revoked pool")]
+fn a_lost_booking_does_not_come_back_in_a_pool_that_was_revoked_since() {
+    assert_eq!(after_flood(false), Revoked, "it stands in a revoked pool");
+}
+
+#[test]
+fn a_late_confirmation_of_an_expired_and_cancelled_replacement_leaves_one_of_the_two() {
     let mut disaster = Disaster::after(|world| {
         with_berths(world);
         world.send(held_change());
     });
     let late = lose_all(&mut disaster, [pay("new")]);
     let_expire(&mut disaster);
-    assert_eq!(["old", "new"].map(|key| disaster.kept.main().state(key)), [Booked, Expired]);
+    assert_eq!(disaster.kept.send(amend("cancel", "undo", "new")).effect, Some(Effect::AlreadyExpired));
     disaster.recover(&papers(&late, false));
-    assert_eq!(["old", "new"].map(|key| disaster.kept.main().state(key)), [Replaced, Booked]);
+    assert!(["old", "new"].map(|key| disaster.kept.main().state(key)).contains(&Booked));
     assert_eq!(counted(&mut disaster.kept), [1, 1]);
 }
 
@@ -87,19 +103,6 @@ fn a_late_confirmation_of_another_hold_under_the_key_is_not_answered_as_confirme
     disaster.recover(&papers(&late[1..], true));
     assert_eq!(disaster.kept.main().state("anna"), Expired);
     assert_eq!(disaster.kept.send(pay("anna")).reason, Some(Reason::Expired));
-}
-
-#[test]
-fn evidence_that_shows_both_the_expiry_and_the_confirmation_restores_the_booking() {
-    let backed_up = || Disaster::after(|world| _ = world.send(hold("anna")));
-    let mut first = backed_up();
-    let late = lose_all(&mut first, [pay("anna")]);
-    let_expire(&mut first);
-    let refused = first.kept.send(amend("confirm", "again", "anna"));
-    assert_eq!(refused.reason, Some(Reason::Expired));
-    let mut second = Disaster { lost: first.kept, ..backed_up() };
-    second.recover(&certificates([&late[0].1, &refused]));
-    assert_eq!(second.kept.main().state("anna"), Booked);
 }
 
 #[test]
@@ -149,6 +152,7 @@ fn late_cancel(change: Value) -> World {
 fn late_end(end: Value, change: Value) -> World {
     let mut disaster = Disaster::after(with_berths);
     let late = lose_all(&mut disaster, [end]);
+    assert_eq!(late[0].1.reason, None);
     disaster.recover(&Vec::new());
     disaster.kept.stock("rail", "couch", "0-3", "hotel+rail");
     disaster.kept.stock("hotel", "suite", "0-3", "hotel+rail");
@@ -176,32 +180,53 @@ fn a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since() {
 fn a_late_cancel_frees_no_unit_that_a_standing_replacement_has() {
     let mut change = held_change();
     change["legs"][1] = json!({"ledger": "rail", "keep": 1});
-    for (end, old, left) in [
-        (cancel_seat("shorten"), [Booked, Replaced], [1, 0]),
-        (amend("cancel", "undo", "old"), [Cancelled; 2], [0, 0]),
-        (with(cancel_seat("both"), "legs", vec![0, 1]), [Cancelled; 2], [0, 0]),
-    ] {
-        for (op, states, units) in [("confirm", [old[1], Booked], [1, 1]), ("cancel", [old[0], Cancelled], left)] {
-            let mut world = late_end(end.clone(), change.clone());
-            assert_eq!(
-                (["old", "new"].map(|key| world.main().state(key)), counted(&mut world)),
-                ([old[0], Held], [1, 1])
-            );
-            assert_eq!(world.send(amend(op, "last", "new")).reason, None);
-            assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), (states, units));
-        }
-    }
+    let mut world = late_cancel(change);
+    assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), ([Booked, Expired], [1, 0]));
+}
+
+/// A replacement with other units than the original's is held after `end` was lost.
+fn expect_newer_hold_to_outlast(end: Value) {
+    let legs =
+        [("hotel", "suite"), ("rail", "couch")].map(|(at, pool)| json!({"ledger": at, "pools": [pool], "count": 1}));
+    assert_eq!(
+        late_end(end, with(held_change(), "legs", json!(legs))).main().state("new"),
+        Held,
+        "the newer hold has ended"
+    );
 }
 
 #[test]
-fn a_late_revocation_ends_a_newer_replacement_only_if_that_has_a_revoked_unit() {
-    let revoke = json!({"op": "revoke", "key": "fraud", "ledger": "hotel", "partition": "hotel+rail", "account": ACCOUNT, "booking": "old", "reason": "fraud"});
-    let couch = json!({"ledger": "rail", "pools": ["couch"], "count": 1});
-    let suite = json!({"ledger": "hotel", "pools": ["suite"], "count": 1});
-    for (room, state, units) in [(suite, Held, [1, 1]), (json!({"ledger": "hotel", "keep": 0}), Revoked, [0, 0])] {
-        let mut world = late_end(revoke.clone(), with(held_change(), "legs", json!([room, couch])));
-        assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), ([Revoked, state], units));
-    }
+#[should_panic(expected = "the newer hold has ended")]
+fn a_late_cancel_spares_a_replacement_that_was_held_since() {
+    expect_newer_hold_to_outlast(amend("cancel", "undo", "old"));
+}
+
+#[test]
+#[should_panic(expected = "the newer hold has ended")]
+fn a_late_replacement_spares_one_that_was_held_since() {
+    expect_newer_hold_to_outlast(with(trip("other", 1), "replaces", "old"));
+}
+
+#[test]
+#[should_panic(expected = "the newer hold has ended")]
+fn a_late_amendment_spares_a_replacement_that_was_held_since() {
+    let to = json!({"pools": ["room"], "units": [7]});
+    expect_newer_hold_to_outlast(json!({"op": "amend", "key": "move", "ledger": "hotel", "partition": "hotel+rail",
+        "account": ACCOUNT, "booking": "old", "leg": 0, "to": to, "reason": "leak"}));
+}
+
+#[test]
+#[should_panic(expected = "it can be confirmed")]
+fn a_lost_replacement_ends_with_an_original_that_was_revoked_since() {
+    let mut disaster = Disaster::after(with_berths);
+    let late = lose_all(&mut disaster, [held_change()]);
+    disaster.recover(&Vec::new());
+    let revoke = json!({"op": "revoke", "key": "fraud", "ledger": "hotel", "partition": "hotel+rail", "account": ACCOUNT,
+        "booking": "old", "reason": "fraud"});
+    assert_eq!(disaster.kept.send(revoke).reason, None);
+    disaster.resume();
+    disaster.recover(&papers(&late, true));
+    assert_eq!(disaster.kept.send(pay("new")).reason, Some(Reason::Revoked), "it can be confirmed");
 }
 
 #[test]

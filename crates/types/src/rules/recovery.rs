@@ -33,14 +33,14 @@ impl Rules {
         self >= Rules::V5
     }
 
-    /// A hold that has expired since an earlier recovery comes back with its confirmation. If it can't, nor does that key.
-    pub fn restores_expired_holds(self) -> bool {
+    /// The key of a confirmation doesn't come back once its hold has expired.
+    pub fn restores_no_void_confirmations(self) -> bool {
         self >= Rules::V5
     }
 
-    /// A restored cancel or revocation may be older than the booking's open replacement, which ends only if a list says so or
-    /// it has a unit that was revoked.
-    pub fn restored_releases_spare_replacements(self) -> bool {
+    /// A restored cancel of legs may be older than the booking's open replacement, which ends only if a list says so or
+    /// it has one of their units.
+    pub fn restored_cancels_spare_replacements(self) -> bool {
         self >= Rules::V5
     }
 
