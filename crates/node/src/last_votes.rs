@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use chimera_consensus::decode_last_votes;
+use chimera_store::StoreError;
 use chimera_types::{Network, PartitionId, Secret, Vote};
 
 use crate::Replica;
@@ -68,13 +69,19 @@ impl LastVotes {
     /// Call this before the log is written.
     pub fn shrink(&self, replica: &mut Replica) -> Result<()> {
         let Some(bytes) = replica.take_shrunk_last_votes() else { return Ok(()) };
-        self.write(&bytes).and_then(|file| file.sync_data()).with_context(|| self.failure())
+        self.judge(self.write(&bytes).and_then(|file| file.sync_data()))
     }
 
     /// The vote must not be sent if this fails.
     pub fn note(&self, replica: &mut Replica, vote: &Vote) -> Result<()> {
         let Some(bytes) = replica.note_last_vote(vote) else { return Ok(()) };
-        self.write(&bytes).map(drop).with_context(|| self.failure())
+        self.judge(self.write(&bytes).map(drop))
+    }
+
+    /// A disk that fails here ends the process as one does that fails in a log.
+    fn judge(&self, written: io::Result<()>) -> Result<()> {
+        let of_disk = |cause| StoreError::io(self.path.display().to_string(), "write", cause);
+        written.map_err(of_disk).with_context(|| self.failure())
     }
 
     fn write(&self, bytes: &[u8]) -> io::Result<File> {
@@ -86,5 +93,18 @@ impl LastVotes {
 
     fn failure(&self) -> Unwritable {
         Unwritable(self.path.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shutdown::is_failed_io;
+
+    #[test]
+    fn a_write_that_the_disk_fails_is_a_failure_of_the_disk() {
+        let last_votes = LastVotes { path: "votes/hotel".into() };
+        let judge = |errno: rustix::io::Errno| is_failed_io(&last_votes.judge(Err(errno.into())).unwrap_err());
+        assert_eq!([rustix::io::Errno::IO, rustix::io::Errno::NOSPC].map(judge), [true, false]);
     }
 }
