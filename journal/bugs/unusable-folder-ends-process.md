@@ -17,7 +17,7 @@ What a start can't give a folder is put beside it: hard links to the journal's f
 
 **What still ends a start.** A folder of another key or network, a log of a later version, a failed write, any failure during an upgrade, a base chain's last votes that can't be written, and the lack of every base chain. The set-up or the disk is then wrong as a whole. On a file system without hard links, a folder that can't be completed still does.
 
-**What failed.** The first version also went on without a base chain whose last votes couldn't be written, which an older test caught. And on real processes a first booking that visited the unopened base chain never got an answer, since it lay in that partition's inbox. That could happen with any stalled partition. Such jobs are now handed back, as from a partition that has stopped.
+**What failed.** The first version also went on without a base chain whose last votes couldn't be written, which an older test caught. And on real processes a first booking that visited the unopened base chain never got an answer, since it lay in that partition's inbox. That could happen with any stalled partition. Such jobs are now handed back, as from a partition that has stopped. A tester then found that a restored backup still ended at an unreadable folder of the genesis, since the check of whether a disk is its key's first opened every such log. It now heeds the arrears, which `a_backup_with_a_folder_that_cannot_be_read_starts_and_marks_that_later` shows.
 
 **Tests.** `a_base_chain_that_cannot_be_read_stops_no_other_ledger_and_is_tried_again` in `node/tests/unread.rs`, and `a_folder_that_cannot_be_completed_after_a_crash_stops_no_other_and_gets_its_due_later` in `damage.rs`, and `a_gateway_answers_a_first_booking_that_needs_a_base_chain_which_it_cannot_open` in `service/setbacks.rs`. The older `a_small_file_that_cannot_be_read_ends_the_start_and_is_not_replaced` demanded the exit for one of two base chains, and now breaks both.
 

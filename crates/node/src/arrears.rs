@@ -49,6 +49,10 @@ pub(crate) fn owe_mark(store: &Path) -> Result<()> {
     files::write_file(&mark_of(store), b"", PRIVATE, Existing::Replace)
 }
 
+pub(crate) fn owes_mark(store: &Path) -> Result<bool> {
+    files::exists(&mark_of(store))
+}
+
 /// Completes and marks the log of a partition of these ledgers. This can be repeated, also after a crash in it.
 pub(crate) fn pay(store: &Path, ledgers: &[LedgerId]) -> Result<()> {
     let (owed, mark) = (journal_of(store), mark_of(store));

@@ -192,9 +192,12 @@ impl DataDir {
     /// A backup has that word in every log.
     pub fn is_unbroken(&self, partition: PartitionId) -> Result<bool> {
         let (path, network) = (self.store_path(partition), self.network());
-        if !owner::check(&path, network.id(), &network.partition_name(partition), Some(self.identity))? {
+        if arrears::owes_mark(&path)?
+            || !owner::check(&path, network.id(), &network.partition_name(partition), Some(self.identity))?
+        {
             return Ok(false);
         }
+        self.pay_arrears(partition)?;
         let mut store = Store::open(&path, Durability::Synced)?;
         let is_intact = |record| match record {
             Some(Record::Lost(lost) | Record::Voter { lost, .. }) => Vec::is_empty(&lost),

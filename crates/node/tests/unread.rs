@@ -113,3 +113,15 @@ fn a_base_chain_that_cannot_be_read_stops_no_other_ledger_and_is_tried_again() {
     cluster.wait_ready(GATEWAY, HOTEL);
     cluster.stock("hotel", "q");
 }
+
+#[test]
+fn a_backup_with_a_folder_that_cannot_be_read_starts_and_marks_that_later() {
+    let mut cluster = stopped();
+    let config = Config { data_dir: cluster.config(0).data_dir.with_extension("backup"), ..cluster.config(0) };
+    back_up(&cluster.config(0), &config.data_dir, OnDamage::Fail).unwrap();
+    let unreadable = Unreadable::new(config.data_dir.join("hotel+rail.store/owner.toml"));
+    cluster.start_with(0, &config);
+    cluster.wait_setback(0, BOTH);
+    drop(unreadable);
+    cluster.wait(0, BOTH, |replica| is_booked(replica, "a") && replica.is_lost(0));
+}
