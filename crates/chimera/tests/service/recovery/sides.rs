@@ -51,13 +51,17 @@ impl Site {
 
     /// Recovers every ledger without evidence.
     fn recover_all(&mut self, round: &str) {
-        for (name, ledger) in [("a", "hotel"), ("r", "rail"), ("r", "air"), ("r", "bus")] {
+        self.recover_all_with(&["a"], round, "");
+    }
+
+    fn recover_all_with(&mut self, hotel: &[&str], round: &str, more: &str) {
+        for (signers, ledger) in [(hotel, "hotel"), (&["r"], "rail"), (&["r"], "air"), (&["r"], "bus")] {
             eventually("its API", || self.get("r", "/healthz"));
             let file = format!("{ledger}.{round}");
-            self.plan_on(name, ledger, &format!("--out {file}")).ok();
+            self.plan_on(signers[0], ledger, &format!("--out {file}{more}")).ok();
             self.approve(&file, ledger).ok();
-            self.sign(name, &file).ok();
-            self.finish(&file, &[name]).ok();
+            signers.iter().for_each(|name| drop(self.sign(name, &file).ok()));
+            self.finish(&file, signers).ok();
         }
         self.await_ready(GATEWAY);
         LEDGERS.iter().for_each(|ledger| self.load_lists_of(ledger, round));
@@ -220,39 +224,78 @@ fn late_evidence_brings_back_the_bundles_of_partitions_whose_openings_a_recovery
         .fails_with("needs no recovery");
 }
 
-/// Returns the bundle that opened its partition between two recoveries from one backup.
-fn recovered_twice(keeps_last_votes: bool) -> (Site, Value) {
-    let mut site = open_site(&["a"]);
+/// Loses every disk after a bundle has opened its partition since a recovery from the same backups. Returns that bundle.
+fn lost_twice(hotel: &[&str], without_last_votes: &[&str]) -> (Site, Value) {
+    let (mut site, all) = (open_site(hotel), [hotel, &["r", GATEWAY]].concat());
     ["a", "r"].iter().for_each(|name| site.back_up(name));
-    site.lose(&["a", "r", GATEWAY]);
-    site.recover_all("first");
+    site.lose(&all);
+    site.recover_all_with(hotel, "first", "");
     let lost = site.book_in("lost", "hotel+rail");
-    for name in ["a", "r", GATEWAY] {
-        site.kill(name);
+    site.stop(GATEWAY);
+    for name in &all {
         std::fs::remove_dir_all(site.path(&format!("{name}.lost"))).unwrap();
     }
-    for name in ["a", "r"] {
-        if !keeps_last_votes {
+    let validators = &all[..all.len() - 1];
+    validators.iter().for_each(|name| site.kill(name));
+    for name in validators {
+        if without_last_votes.contains(name) {
             std::fs::remove_dir_all(site.path(&format!("data/{name}.votes"))).unwrap();
         }
-        site.replace_disk(name, Some(&format!("{name}.backup")));
+        site.replace_disk(name, ["a", "r"].contains(name).then_some(&format!("{name}.backup")));
     }
     site.replace_disk(GATEWAY, None);
-    site.recover_all("second");
     (site, lost)
 }
 
 #[test]
 #[should_panic(expected = "takes no bundle")]
 fn a_partition_opens_again_although_the_last_votes_have_its_opening_between_two_recoveries() {
-    let (site, _) = recovered_twice(true);
+    let (mut site, _) = lost_twice(&["a"], &[]);
+    site.recover_all("second");
     let mut answers = (0..3).filter_map(|_| site.post(&bundle("next", "hotel+rail")));
     assert!(answers.any(|answer| answer["status"] == "committed"), "the combination takes no bundle");
 }
 
 #[test]
+fn a_gateways_disk_restores_an_opening_between_two_recoveries_even_after_a_plan_without_it() {
+    let (mut site, lost) = lost_twice(&["a", "b"], &[]);
+    eventually("its API", || site.get("r", "/healthz"));
+    site.plan_on("a", "hotel", "--out discarded").ok();
+    site.recover_all_with(&["a", "b"], "second", " --evidence gateway.lost");
+    site.check_sells_the_rest(&[lost]);
+}
+
+#[test]
+fn another_recovery_starts_a_partition_that_the_last_votes_have_stalled() {
+    let (mut site, _) = lost_twice(&["a"], &[]);
+    site.recover_all("second");
+    assert!(site.post(&bundle("next", "hotel+rail")).is_none_or(|answer| answer["status"] != "committed"));
+    site.stop(GATEWAY);
+    let plans = [("a", "hotel"), ("r", "rail")].map(|(name, ledger)| {
+        // The base chain still runs, so the first plan may only bring it to rest.
+        let is_finished = |round: &&str| {
+            let file = format!("{ledger}.{round}");
+            site.plan_on(name, ledger, &format!("--out {file}")).ok();
+            site.approve(&file, ledger).ok();
+            let (signed, has_signed) = (site.sign(name, &file), site.path(&format!("{file}.{name}")).exists());
+            match has_signed {
+                true => drop(site.finish(&file, &[name]).ok()),
+                false => signed.fails_with("to rest"),
+            }
+            has_signed
+        };
+        (ledger, ["third", "fourth"].into_iter().find(is_finished).expect("no plan is signed"))
+    });
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    plans.iter().for_each(|(ledger, round)| site.load_lists_of(ledger, round));
+    site.check_sells_the_rest(&[site.book_in("next", "hotel+rail")]);
+}
+
+#[test]
 fn a_bundle_of_an_opening_between_two_recoveries_from_one_backup_is_known_to_be_lost() {
-    let (mut site, lost) = recovered_twice(false);
+    let (mut site, lost) = lost_twice(&["a"], &["a", "r"]);
+    site.recover_all("second");
     let last = Vec::from_iter((0..8).map(|number| site.book_in(&format!("new-{number}"), "hotel+rail"))).remove(7);
     let cited = [&lost["token"], &lost["certificate"], &last["token"], &last["certificate"]];
     assert_eq!(cited.map(|after| site.refuses_read_after(after)), [true, true, false, false]);
@@ -352,4 +395,24 @@ fn a_partner_that_was_given_up_returns_to_a_partition_that_the_plan_has_missed()
     site.book_in("elsewhere", "hotel+rail");
     let mut answers = (0..3).filter_map(|_| site.post(&bundle("next", "air+hotel")));
     assert!(answers.any(|answer| answer["status"] == "committed"), "the combination takes no bundle");
+}
+
+#[test]
+fn a_gateways_disk_keeps_the_unit_of_a_bundle_with_a_partner_that_is_given_up() {
+    let mut site = open_site(&["a"]);
+    site.back_up("a");
+    let lost = site.book_in("lost", "air+hotel");
+    site.stop(GATEWAY);
+    site.replace_disk(GATEWAY, None);
+    site.lose(&["a"]);
+    site.stop("r");
+    site.plan_on("a", "hotel", "--out hotel.plan --without air --without bus --without rail --evidence gateway.lost")
+        .ok();
+    site.carry_through("hotel", &["a"]);
+    site.start("r");
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+    for number in 1..UNITS {
+        assert_ne!(site.book_in(&format!("later-{number}"), "hotel")["holds"][0]["units"], lost["holds"][1]["units"]);
+    }
 }
