@@ -19,7 +19,7 @@ use clap::builder::NonEmptyStringValueParser;
 use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
-use super::ending::Undone;
+use super::ending::{EXIT_REFUSED, Undone, exit_code};
 use super::output::{counted, failure, print_json, printable, show};
 use super::target::{Connection, Operator, announce_key};
 use super::{catalog, manifest};
@@ -199,17 +199,24 @@ impl Keys {
 }
 
 async fn write_all(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<()> {
-    let refusal = first_refusal(connection, keys, operations).await?;
-    refusal.map_or(Ok(()), |refusal| Err(failure(&refusal).context("some pools are left as they were")))
+    let revoked = BTreeMap::from_iter(operations.iter().filter_map(|operation| match operation {
+        Operation::Revoke(Revoke { key, pools, .. }) => Some((key.clone(), pools.join(", "))),
+        _ => None,
+    }));
+    let refusals = refusals(connection, keys, operations).await?;
+    let Some(first) = refusals.first() else { return Ok(()) };
+    let names = refusals.iter().filter_map(|refusal| revoked.get(refusal.key.as_ref()?));
+    names.for_each(|pools| eprintln!("Not revoked: {}", printable(pools)));
+    Err(failure(first).context("some pools are left as they were"))
 }
 
-async fn first_refusal(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<Option<Outcome>> {
+async fn refusals(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<Vec<Outcome>> {
     operations.iter().try_for_each(Operation::validate)?;
     let mut refusals = Vec::new();
     let note = |outcome: Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
     let written = bulk::write(connection, "Sending", operations, note).await;
     written.with_context(|| format!("some pools may be left; {}", keys.advice()))?;
-    Ok(refusals.into_iter().next())
+    Ok(refusals)
 }
 
 pub async fn retire(selection: Selection) -> Result<ExitCode> {
@@ -289,7 +296,7 @@ async fn close_listed(
         (!pools.is_empty()).then(|| operation("Tried", (units, &pools)))
     };
     let trials = Vec::from_iter(chunks.clone().filter_map(trial));
-    if !trials.is_empty() && first_refusal(&connection, &keys, trials).await?.is_some() {
+    if !trials.is_empty() && !refusals(&connection, &keys, trials).await?.is_empty() {
         return Err(anyhow!(catalog::refusal_of(&ledger, &unknown)).context("nothing was changed"));
     }
     write_all(&connection, &keys, chunks.map(|chunk| operation(done, chunk)).collect()).await?;
@@ -454,10 +461,17 @@ pub async fn revoke(args: RevokeArgs) -> Result<ExitCode> {
             .await?;
     }
     let revoked = selected.apply("Revoked the bookings on", revoke).await;
-    if closes && !revoked.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
+    let code = revoked.as_ref().map_or_else(exit_code, |code| *code);
+    if code == EXIT_REFUSED.into() {
+        let closed = if closes { "The pools are closed. " } else { "" };
+        eprintln!(
+            "{closed}Bookings may still stand where the revocation is refused, and a repeat gets the same answer. A pool that \
+             is refused as retired was revoked for this reason under an earlier release, and needs another --reason."
+        );
+    } else if closes && code != ExitCode::SUCCESS {
         eprintln!("The pools are closed, and their bookings may still stand. To finish, {}.", selected.keys.advice());
     }
-    let code = revoked?;
+    revoked?;
     selected.are_all.with_context(|| format!("bookings on pruned pools may be left; {}", selected.keys.advice()))?;
     Ok(code)
 }

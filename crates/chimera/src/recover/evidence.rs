@@ -255,19 +255,22 @@ impl Edges {
             }
             reports.push((source, remarks, places));
         }
+        let mut unguessed = BTreeMap::new();
         for (&partition, &edge) in &self.parts {
             let Some(mut own) = all.remove(&partition) else { continue };
             let guessed = runner.on(partition, move |replica, _| {
                 let sets = replica.sets().clone();
-                replica.app_mut().guess_operations(edge, &sets, &mut own).map(|()| own)
+                replica.app_mut().guess_operations(edge, &sets, &mut own).map(|lacking| (own, lacking))
             });
-            all.insert(partition, guessed?.context(GONE)?);
+            let (own, lacking) = guessed?.context(GONE)?;
+            all.insert(partition, own);
+            unguessed.insert(partition, lacking);
         }
         let ((facts, appraisals), mut words) = (self.examine(runner, &mut all)?, Vec::new());
         for (source, mut remarks, places) in reports {
-            remarks.extend(
-                places.iter().flat_map(|&(partition, at)| in_words(network, partition, &appraisals[&partition][at])),
-            );
+            remarks.extend(places.iter().flat_map(|&(partition, at)| {
+                in_words(network, partition, &appraisals[&partition][at], unguessed[&partition][at])
+            }));
             if !remarks.is_empty() {
                 words.push(format!("Evidence in {}:\n  {}", source.path.display(), remarks.join("\n  ")));
             }
@@ -286,12 +289,23 @@ impl Edges {
     }
 }
 
-fn in_words(network: &Network, partition: PartitionId, Appraisal { proven, stale, flaws }: &Appraisal) -> Vec<String> {
+fn in_words(
+    network: &Network,
+    partition: PartitionId,
+    Appraisal { proven, stale, flaws }: &Appraisal,
+    unguessed: usize,
+) -> Vec<String> {
     let name = network.partition_name(partition);
     let mut lines = vec![format!("Lost outcomes and changes that it proves in {name}: {proven}.")];
     lines.extend(
         (*stale > 0).then(|| format!("Certificates of {name} that are older than the loss, and not needed: {stale}.")),
     );
+    lines.extend((unguessed > 0).then(|| {
+        format!(
+            "Operations in {name} that it lacks, and that could not be guessed: {unguessed}. Unless a marketplace's gateway \
+             shows those bookings, they get the default on_revoke, and what they have replaced may stand again."
+        )
+    }));
     for (flaw, count) in flaws {
         let set =
             |id: &chimera_types::SetId| format!("validator set {} of {}", id.epoch, network.ledger(id.ledger).name);

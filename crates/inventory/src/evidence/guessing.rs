@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_ops::codec::Var;
 use chimera_ops::limits::{HOLD, LEGS_MAX};
 use chimera_ops::wire::{Body, Bundle, Choice, Key, PoolDigest, PoolRef, Want};
-use chimera_ops::{Author, Effect, ExtendBody, Held, Keep, Leaf, OpKind, Verdict};
+use chimera_ops::{Author, Effect, ExtendBody, Held, Keep, Leaf, OpKind};
 use chimera_types::{Hash, LedgerId, Sets};
 
 use crate::evidence::dossier::{Dossier, Whole};
@@ -38,7 +38,8 @@ struct Riddle {
 struct Earlier {
     key: Key,
     made_ms: u64,
-    is_hold: bool,
+    /// If it is a hold.
+    expires_ms: Option<u64>,
     is_replacement: bool,
     /// By leg.
     ledgers: [Option<LedgerId>; LEGS_MAX],
@@ -52,6 +53,8 @@ enum Clue {
     Unit(PoolDigest, u16),
     /// A hold's length is nearly always in whole seconds.
     Millisecond(u64),
+    /// A replacement of a hold gets no more time than that has.
+    Expiry(u64),
 }
 
 /// One account's bookings, oldest first.
@@ -69,7 +72,9 @@ enum Round {
     Alone,
     ByClue,
     Any,
+    /// Of extensions, and then of bookings.
     CutShort,
+    CutShortByHold,
 }
 
 /// How an operation may have asked for one leg.
@@ -82,15 +87,16 @@ enum Asked {
 type Guesses<'a> = Box<dyn Iterator<Item = Body> + 'a>;
 
 impl Inventory {
-    /// Adds the operations that it finds to the dossiers. Nothing need be verified yet, since a false leaf only wastes guesses.
-    pub fn guess_operations(&mut self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<()> {
+    /// Adds the operations that it finds to the dossiers, and returns how many each still lacks. Nothing need be verified yet,
+    /// since a false leaf only wastes guesses.
+    pub fn guess_operations(&mut self, edge: Edge, sets: &Sets, dossiers: &mut [Dossier]) -> Option<Vec<usize>> {
         let whole = self.whole_up_to(edge, sets)?;
         let given = dossiers.iter().flat_map(|dossier| &dossier.operations);
         let mut known = BTreeMap::from_iter(given.map(|body| (body.digest(&mut Vec::new()), body.clone())));
         let riddles = Vec::from_iter(dossiers.iter().map(|dossier| riddles_in(dossier, &whole)));
         let mut budgets = Vec::from_iter(riddles.iter().map(|own| GUESSES_MAX + GUESSES_PER_RIDDLE * own.len()));
         let mut candidates = BTreeMap::new();
-        for round in [Round::Alone, Round::ByClue, Round::Any, Round::CutShort] {
+        for round in [Round::Alone, Round::ByClue, Round::Any, Round::CutShort, Round::CutShortByHold] {
             let is_open = |dossier: &Dossier, known: &BTreeMap<Hash, Body>, Riddle { leaf, .. }: &Riddle| {
                 !known.contains_key(&leaf.operation) && !dossier.salted.contains(&leaf.operation)
             };
@@ -110,7 +116,8 @@ impl Inventory {
                 }
             }
         }
-        Some(())
+        let lacking = riddles.iter().map(|own| BTreeSet::from_iter(own.iter().map(|riddle| &riddle.leaf.operation)));
+        Some(lacking.map(|own| own.into_iter().filter(|digest| !known.contains_key(digest)).count()).collect())
     }
 
     /// The kept and the `lost` bookings of the accounts that have `open` riddles.
@@ -136,7 +143,9 @@ impl Inventory {
         for Riddle { account, time_ms, leaf, .. } in lost.filter(|riddle| riddle.is_booking) {
             let Some(own) = all.get_mut(account) else { continue };
             let is_replacement = known.get(&leaf.operation).is_none_or(|body| body.booking().is_some());
-            own.add((&leaf.key, *time_ms), (&leaf.verdict, is_replacement), &leaf.holds, |held| Some(held.pool));
+            own.add((&leaf.key, *time_ms), (leaf.verdict.expires_ms, is_replacement), &leaf.holds, |held| {
+                Some(held.pool)
+            });
         }
         all.values_mut().for_each(Candidates::sort);
         is_there.then_some(all)
@@ -151,8 +160,9 @@ fn add_kept(side: &Side, book: &Book, all: &mut BTreeMap<String, Candidates>) {
         next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, head, answer| {
             if let Some(own) = all.get_mut(&head.name.account.0).filter(|_| !answer.holds.is_empty()) {
                 let hold = open.contains(&ordinal).then(|| Live::at(&book.records, ordinal, Ordinal::MAX)).flatten();
+                let expires_ms = hold.as_ref().map(|hold| hold.hold_until.0).or(answer.verdict.expires_ms);
                 let is_replacement = hold.is_some_and(|hold| hold.link.is_some());
-                own.add((&head.name.key, answer.time_ms.0), (&answer.verdict, is_replacement), &answer.holds, pool);
+                own.add((&head.name.key, answer.time_ms.0), (expires_ms, is_replacement), &answer.holds, pool);
             }
             true
         });
@@ -178,17 +188,17 @@ impl Candidates {
     fn add<P>(
         &mut self,
         (key, made_ms): (&Key, u64),
-        (verdict, is_replacement): (&Verdict, bool),
+        (expires_ms, is_replacement): (Option<u64>, bool),
         holds: &[Held<P>],
         pool: impl Fn(&Held<P>) -> Option<PoolDigest>,
     ) {
-        let is_hold = verdict.expires_ms.is_some();
         let ledgers = std::array::from_fn(|leg| Some(holds.iter().find(|held| usize::from(held.leg) == leg)?.ledger));
         let named = holds.iter().filter_map(|held| Some((pool(held)?, &held.units)));
         let units = named.flat_map(|(pool, units)| units.iter().map(move |unit| Clue::Unit(pool, unit)));
-        let clues = units.chain(is_hold.then_some(Clue::Millisecond(made_ms % 1_000)));
+        let clues =
+            units.chain(expires_ms.into_iter().flat_map(|at| [Clue::Millisecond(made_ms % 1_000), Clue::Expiry(at)]));
         let clues = clues.filter(|clue| self.wanted.contains(clue)).collect();
-        self.all.push(Earlier { key: key.clone(), made_ms, is_hold, is_replacement, ledgers, clues });
+        self.all.push(Earlier { key: key.clone(), made_ms, expires_ms, is_replacement, ledgers, clues });
     }
 
     fn sort(&mut self) {
@@ -214,7 +224,10 @@ impl Candidates {
 impl Riddle {
     fn clues(&self) -> Vec<Clue> {
         match self.is_booking {
-            true => self.legs().filter_map(|leg| Some(Clue::Unit(leg[0].pool, leg[0].units.iter().next()?))).collect(),
+            true => {
+                let units = self.legs().filter_map(|leg| Some(Clue::Unit(leg[0].pool, leg[0].units.iter().next()?)));
+                units.chain(self.leaf.verdict.expires_ms.map(Clue::Expiry)).collect()
+            }
             false => vec![Clue::Millisecond(self.leaf.verdict.expires_ms.unwrap_or(0) % 1_000)],
         }
     }
@@ -222,7 +235,10 @@ impl Riddle {
     fn solve(&self, round: Round, candidates: Option<&Candidates>, budget: &mut usize) -> Option<Body> {
         let earlier: Box<dyn Iterator<Item = Option<&Earlier>>> = match (round, self.is_booking) {
             (Round::Alone, true) => Box::new(std::iter::once(None)),
-            (Round::Alone, false) | (Round::CutShort, true) => return None,
+            (Round::Alone | Round::CutShortByHold, false) | (Round::CutShort, true) => return None,
+            (Round::CutShortByHold, true) => {
+                Box::new(candidates?.with(Clue::Expiry(self.leaf.verdict.expires_ms?), self.time_ms).map(Some))
+            }
             (Round::ByClue, _) => {
                 let candidates = candidates?;
                 Box::new(self.clues().into_iter().flat_map(|clue| candidates.with(clue, self.time_ms)).map(Some))
@@ -246,21 +262,36 @@ impl Riddle {
     fn guesses<'a>(&'a self, round: Round, earlier: Option<&'a Earlier>) -> Guesses<'a> {
         let is_cut_short = matches!(round, Round::CutShort);
         match earlier {
-            _ if self.is_booking => self.bookings(earlier),
-            Some(hold) if hold.is_hold && (hold.is_replacement || !is_cut_short) => self.extensions(hold, is_cut_short),
+            _ if self.is_booking => {
+                Box::new(self.lengths(round, earlier).flat_map(move |hold_ms| self.bookings(earlier, hold_ms)))
+            }
+            Some(hold) if hold.expires_ms.is_some() && (hold.is_replacement || !is_cut_short) => {
+                self.extensions(hold, is_cut_short)
+            }
             _ => Box::new(std::iter::empty()),
+        }
+    }
+
+    /// Those that a booking may have asked for. If it expires with its original, that of the original is likeliest.
+    fn lengths(&self, round: Round, original: Option<&Earlier>) -> Box<dyn Iterator<Item = u64>> {
+        let expires_ms = self.leaf.verdict.expires_ms;
+        let since = |time_ms| expires_ms.unwrap_or(0).saturating_sub(time_ms).min(HOLD.most as u64);
+        let hold =
+            original.filter(|own| expires_ms.is_some() && own.expires_ms == expires_ms && own.made_ms < self.time_ms);
+        match round {
+            Round::CutShortByHold => Box::new(whole_seconds_from(since(self.time_ms))),
+            _ => Box::new([since(self.time_ms)].into_iter().chain(hold.map(|hold| since(hold.made_ms)))),
         }
     }
 
     /// A replacement gets no more time than its original can be cancelled in, so it may have asked for any greater length.
     fn extensions<'a>(&self, hold: &'a Earlier, is_cut_short: bool) -> Guesses<'a> {
         let given_ms = self.leaf.verdict.expires_ms.unwrap_or(0).saturating_sub(hold.made_ms).min(HOLD.most as u64);
-        let lengths = match is_cut_short {
-            true => given_ms.next_multiple_of(1_000)..=HOLD.most as u64,
-            false => given_ms..=given_ms,
-        };
         let body = |hold_ms| Body::Extend(ExtendBody { booking: hold.key.clone(), hold_ms: Var(hold_ms) });
-        Box::new(lengths.step_by(1_000).map(body))
+        match is_cut_short {
+            true => Box::new(whole_seconds_from(given_ms).map(body)),
+            false => Box::new(std::iter::once(body(given_ms))),
+        }
     }
 
     fn legs(&self) -> impl Iterator<Item = &[Held<PoolDigest>]> {
@@ -268,7 +299,7 @@ impl Riddle {
     }
 
     /// Every way to ask for just these legs, in place of the `original`.
-    fn bookings<'a>(&'a self, original: Option<&'a Earlier>) -> Guesses<'a> {
+    fn bookings<'a>(&'a self, original: Option<&'a Earlier>, hold_ms: u64) -> Guesses<'a> {
         let legs = Vec::from_iter(self.legs().map(|leg| (leg, ways_to_ask(leg, original))));
         let count = legs.iter().fold(2u64, |count, (_, ways)| count.saturating_mul(ways.len() as u64));
         Box::new((0..count).map(move |mut number| {
@@ -279,7 +310,7 @@ impl Riddle {
             };
             let mut bundle = Bundle {
                 terms: self.leaf.notes.and_then(|notes| notes.remarks.terms).map(Box::new),
-                hold_ms: Var(self.leaf.verdict.expires_ms.unwrap_or(0).saturating_sub(self.time_ms)),
+                hold_ms: Var(hold_ms),
                 replaces: original.map(|original| original.key.clone().into()),
                 revokes_by_leg: pick(2) == 1,
                 ..Bundle::default()
@@ -297,6 +328,10 @@ impl Riddle {
             Body::Book(bundle)
         }))
     }
+}
+
+fn whole_seconds_from(least_ms: u64) -> impl Iterator<Item = u64> {
+    (least_ms.next_multiple_of(1_000)..=HOLD.most as u64).step_by(1_000)
 }
 
 fn ways_to_ask(holds: &[Held<PoolDigest>], original: Option<&Earlier>) -> Vec<Asked> {

@@ -171,6 +171,10 @@ impl Claims {
                         .push((name.clone(), PoolWork { taken: own, elsewhere, closed, ..PoolWork::default() }));
                 }
             }
+            // Its units can't be restocked.
+            if audit.retired.contains(&name) {
+                continue;
+            }
             // What stays closed must not be too scattered either.
             let mut rest = covering(doubtful.union(&closed));
             withheld.insert(*pool, rest.clone());

@@ -118,6 +118,16 @@ impl Booking {
         self.keeps.drain(..).for_each(|legs| terms.pass_on(&amended, legs, made));
     }
 
+    /// Neither an operator's gateway nor a bare certificate shows which legs a held replacement has kept. It gives nothing up
+    /// of those whose units it has, so their deadlines don't bind it.
+    fn spare_legs_of(&mut self, old: &Booking) {
+        let is_unknown = self.hold_until > 0 && !self.is_told_in_full;
+        let Some(made) = self.made.as_mut().filter(|made| is_unknown && !made.is_whole) else { return };
+        let own = BTreeSet::from_iter(units_of(self.first_holds.iter()));
+        let is_given_up = |held: &&Held<PoolDigest>| held.units.iter().any(|unit| !own.contains(&(held.pool, unit)));
+        made.legs.spared |= legs_of(old.holds.iter()) & !legs_of(old.holds.iter().filter(is_given_up));
+    }
+
     /// It had given up a unit by this time.
     fn overtake(&mut self, ledger: LedgerId, time_ms: u64) {
         let has_run_out = self.is_unconfirmed() && self.hold_until <= time_ms;
@@ -186,6 +196,7 @@ fn follow_replacements(bookings: &mut [Booking], ledger: LedgerId) {
     for at in 0..bookings.len() {
         if let Some(Ok([old, new])) = original(&bookings[at]).map(|old| bookings.get_disjoint_mut([old, at])) {
             new.inherit_from(old);
+            new.spare_legs_of(old);
         }
     }
     // A later outright replacement ends an open one too.

@@ -306,6 +306,10 @@ impl Market<'_> {
         let is_exact = self.book.summary.rules.restores_replacements_exactly();
         answer.trailer.cancel_until.clear();
         answer.trailer.legs = best.legs;
+        // A ledger may know only of its own legs.
+        all.iter()
+            .filter(|_| is_exact && !best.is_whole)
+            .for_each(|made| answer.trailer.legs.spared |= made.legs.spared);
         answer.trailer.legs.are_revoked_singly = all.iter().all(|made| made.legs.are_revoked_singly);
         for (side, made) in self.sides.iter_mut().map(|side| &mut side.state).zip(all) {
             let own = legs_of(&made.holds);

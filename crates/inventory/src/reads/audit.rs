@@ -32,6 +32,8 @@ pub struct Audit {
     pub closed_twice: Vec<(PartitionId, Lot)>,
     /// By pool, what is closed already, and the part of that which earlier recoveries have closed.
     pub(crate) closures: BTreeMap<String, (Units, Units)>,
+    /// The pools that any side has retired.
+    pub(crate) retired: BTreeSet<String>,
     /// The free units that stay on sale, also those on their way.
     pub on_sale: Vec<Lot>,
     /// Units that two partitions have booked.
@@ -290,6 +292,7 @@ impl Audit {
         }
         self.booked_twice.extend(lot(name, twice.clone()));
         if holdings.iter().any(|(_, holding)| holding.retired) {
+            self.retired.insert(name.into());
             // With nothing lost, a side that lacks the retirement is about to get it, or has pruned the pool.
             if doubtful.is_empty() {
                 return;

@@ -111,3 +111,27 @@ fn an_extension_that_a_deadline_for_cancelling_has_cut_short_is_restored() {
         assert_eq!(disaster.kept.main().app.read_booking(ACCOUNT, "new").expires_ms, Some(deadline_ms));
     }
 }
+
+#[test]
+fn a_replacement_that_the_expiry_of_its_original_has_cut_short_ends_that() {
+    let old = with(trip("old", 1), "hold_ms", 600_123);
+    for (is_kept, hold_ms) in [(true, 600_123), (false, 600_123), (true, 900_000), (false, 900_000)] {
+        let new = with(with(bundle("new", one("suite"), one("berth")), "replaces", "old"), "hold_ms", hold_ms);
+        let mut disaster = with_more_pools(|world| _ = is_kept.then(|| world.send(old.clone())));
+        let lost = (!is_kept).then(|| old.clone());
+        recover_after(&mut disaster, lost.into_iter().chain([new, amend("confirm", "pay", "new")]));
+        assert_eq!(disaster.kept.main().state("old"), Replaced);
+        assert_as_before(&mut disaster, &["old", "new"]);
+    }
+}
+
+#[test]
+fn the_operations_that_are_not_found_are_counted() {
+    let mut disaster = with_more_pools(|_| ());
+    let choosy = bundle("choosy", json!({"any_of": [one("suite"), one("room")]}), one("seat"));
+    let history = lose_all(&mut disaster, [bundle("plain", one("room"), one("seat")), choosy, trip("traveler", 1)]);
+    for (has_operations, lacking) in [(false, 2), (true, 0)] {
+        let ((_, dossier), chain) = (papers(&history, has_operations).remove(0), disaster.kept.main());
+        assert_eq!(chain.app.guess_operations(edge_of(chain, HOTEL), &chain.sets, &mut [dossier]), Some(vec![lacking]));
+    }
+}

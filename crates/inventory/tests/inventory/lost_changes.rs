@@ -286,3 +286,32 @@ fn a_lost_confirmation_cancels_a_replacement_that_would_outlast_the_deadline() {
     let ops = [with(trip("old", 1), "hold_ms", 600_000), held_upgrade(), amend("confirm", "pay", "old")];
     assert_replacement_stays_cancelled(json!({"cancel_until_ms": 1}), ops);
 }
+
+#[test]
+fn operators_gateways_restore_a_held_replacement_that_has_kept_a_leg_past_its_deadline() {
+    for (ledger, pool, leg) in [("hotel", "room", 0), ("rail", "seat", 1)] {
+        let mut disaster = Disaster::after(|world| {
+            let rules = json!({"cancel_until_ms": 1});
+            world.send(json!({"op": "set_rules", "key": "final", "ledger": ledger, "pools": [pool], "rules": rules}));
+            world.send(trip("old", 1));
+        });
+        let mut change = held(with(trip("new", 1), "replaces", "old"));
+        change["legs"][1 - leg] =
+            json!({"ledger": (["rail", "hotel"][leg]), "pools": [(["seat", "room"][leg])], "units": [9]});
+        change["legs"][leg] = json!({"ledger": ledger, "keep": leg});
+        assert_eq!(disaster.lose(change).reason, None);
+        let [hotels, railways] = [HOTEL, RAIL].map(|ledger| disaster.gateway(operator(ledger), |_| ()));
+        disaster.recover_each(&hotels, &railways);
+        assert_eq!(disaster.kept.send(amend("confirm", "pay", "new")).reason, None, "{ledger}");
+        assert_eq!(["old", "new"].map(|key| disaster.kept.main().state(key)), [Replaced, Booked]);
+    }
+}
+
+#[test]
+fn no_list_has_the_doubtful_units_of_a_retired_pool() {
+    let mut disaster = Disaster::after(|world| {
+        world.send(held(trip("unsure", 1)));
+        world.send(json!({"op": "retire", "key": "past", "ledger": "hotel", "pools": ["room"]}));
+    });
+    assert_eq!(disaster.recover(&Vec::new()).lists("room"), ["", "", ""]);
+}
