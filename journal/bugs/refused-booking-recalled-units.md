@@ -11,3 +11,7 @@
 **Cost.** A booking of a capped pool counts the account's units before its recall, where it used to do so after.
 
 **Tests.** `a_booking_beyond_a_cap_recalls_nothing` and the next one in `chimera/tests/openings/recalls.rs`.
+
+## A later option
+
+A model then found that `any_of` still recalled for its second option if the first had sought quota, since that round ended all judging of caps. Its counts now become the forecast, so only the next option's pools remain to be counted. That costs such a booking one more round before a pull or recall. `nor_does_a_later_option_beyond_its_cap_after_the_first_has_sought_quota` shows it. Its first form passed without the fix, until it set the caps before stocking and placed the partner's seats too.

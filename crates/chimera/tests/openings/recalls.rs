@@ -96,6 +96,28 @@ fn nor_does_one_beyond_the_accounts_limit() {
     recalls_nothing_beyond(limit, "account_limit");
 }
 
+#[test]
+fn nor_does_a_later_option_beyond_its_cap_after_the_first_has_sought_quota() {
+    let net = up_with(APART, "1");
+    let (pools, rules) = (["room", "suite"], json!({"shared": true, "max_per_account": 1}));
+    let cap =
+        json!({"op": "set_rules", "key": "cap", "ledger": "hotel", "pools": pools, "rules": rules, "create": true});
+    operate(&net, "hotel", cap);
+    add(&net, "room", "0-9", "air+hotel");
+    add(&net, "suite", "0-9", "hotel+rail");
+    let seats = json!({"op": "stock", "key": "near", "ledger": "rail", "partition": "hotel+rail", "pool": "seats", "units": "100-119"});
+    operate(&net, "rail", seats);
+    assert_eq!(said(&net, "marketplace", numbered("room", "room", 0)), "committed");
+    assert_eq!(said(&net, "marketplace", stay("suite", &["suite"], &["rail"])), "committed");
+    for room in 1..6 {
+        let mut trip = stay(&format!("trip {room}"), &[], &["rail"]);
+        let options = json!([{"pools": ["suite"], "count": 1}, {"pools": ["room"], "units": [room]}]);
+        trip["legs"][0] = json!({"ledger": "hotel", "any_of": options});
+        assert_eq!(said(&net, "marketplace", trip), "max_per_account");
+    }
+    assert_eq!(placed(&net, "room")["free"], json!(Vec::from_iter(1..10)));
+}
+
 /// The ledger removes the account. Returns once its gateway knows that the partition is closed to it.
 pub(super) fn close(net: &Net, ledger: &str, partition: &str) {
     let removal =

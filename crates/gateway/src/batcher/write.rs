@@ -63,7 +63,7 @@ pub struct Pulling {
     pub holdings: Holdings,
     /// Where the account booked the most during its last round of quota.
     pub busiest: Option<(PartitionId, LedgerId)>,
-    /// What it has counted before pulling any units. Nothing once the booking has been sent with counts.
+    /// What it has counted before pulling any units. Nothing once the booking has been sent as hopeless.
     pub forecast: Option<Holdings>,
     /// By capped pool: what some round has counted, and how to ask for the closed partitions' counts that go with it.
     pub earlier: BTreeMap<(LedgerId, PoolDigest), (Holding, Vec<CountQuery>)>,

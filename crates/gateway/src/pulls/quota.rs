@@ -97,7 +97,9 @@ impl PullTask {
         self.advise(true);
         self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&holdings)));
         let pulling = self.pulling();
-        (pulling.holdings, pulling.forecast) = (holdings, None);
+        // If the block passes this option over, the next one's cap is yet to be judged.
+        pulling.forecast = pulling.forecast.is_some().then(|| holdings.clone());
+        pulling.holdings = holdings;
         pulling.closed.clear();
         let reason = if silent.is_empty() { Reason::Unsettled } else { Reason::Busy };
         self.doubt(reason, silent.into_iter().map(|(source, _)| source));
