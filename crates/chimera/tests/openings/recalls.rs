@@ -154,3 +154,32 @@ fn a_room_is_recalled_from_that_one_of_two_closed_partitions_which_has_it() {
     let outcomes = [1, 4, 9].map(|room| said(&net, "marketplace", numbered(&format!("room {room}"), "room", room)));
     assert_eq!(outcomes, ["committed", "committed", "unit_unavailable"]);
 }
+
+#[test]
+fn stays_with_more_nights_than_one_inquiry_names_all_get_the_rooms_that_a_rival_has_pulled() {
+    let net = up_with(LISTED, "2");
+    close(&net, "rail", "hotel+rail");
+    let nights = Vec::from_iter((0..210).map(|night| format!("night {night}")));
+    let nights = Vec::from_iter(nights.iter().map(String::as_str));
+    let rules = json!({"shared": true});
+    let share =
+        json!({"op": "set_rules", "key": "all", "ledger": "hotel", "pools": nights, "rules": rules, "create": true});
+    operate(&net, "hotel", share);
+    let stock =
+        json!({"op": "stock", "key": "rooms", "ledger": "hotel", "partition": "hotel", "pools": nights, "units": "0"});
+    operate(&net, "hotel", stock);
+    let for_each_stay = |account, request: &(dyn Fn(&[&str]) -> Value + Sync)| {
+        std::thread::scope(|scope| {
+            for stay in nights.chunks(21) {
+                scope.spawn(|| assert_eq!(said(&net, account, request(stay)), "committed"));
+            }
+        })
+    };
+    for_each_stay("marketplace-2", &|nights| stay(nights[0], nights, &["rail"]));
+    for_each_stay(
+        "marketplace-2",
+        &|nights| json!({"op": "cancel", "key": format!("c {}", nights[0]), "partition": "hotel+rail", "booking": nights[0]}),
+    );
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for_each_stay("marketplace", &|nights| stay(nights[0], nights, &[]));
+}

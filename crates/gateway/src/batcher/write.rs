@@ -69,8 +69,8 @@ pub struct Pulling {
     pub earlier: BTreeMap<(LedgerId, PoolDigest), (Holding, Vec<CountQuery>)>,
     /// The sources that were solo and took no pulls as its last round of quota began, each with its committed height.
     pub solo: BTreeMap<(PartitionId, LedgerId), Height>,
-    /// How many of its pools its partition has known as shared, and since when.
-    pub shared_pools: Option<(usize, Instant)>,
+    /// When an inquiry about closed partitions has named each of its shared pools.
+    pub named: BTreeMap<(LedgerId, PoolDigest), Instant>,
     /// When it first and last recalled units.
     pub recalled: Option<[Instant; 2]>,
     /// Why its last round could neither serve nor refuse it.
@@ -99,7 +99,7 @@ impl Pulling {
             forecast: Some(Holdings::new()),
             earlier: BTreeMap::new(),
             solo: BTreeMap::new(),
-            shared_pools: None,
+            named: BTreeMap::new(),
             recalled: None,
             doubt: Reason::Busy,
             passed_over,

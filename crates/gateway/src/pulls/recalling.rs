@@ -13,6 +13,7 @@ use chimera_types::{LedgerId, PartitionId};
 
 use super::sender::DARK_AFTER_MS;
 use super::task::{PullTask, Step};
+use crate::shared::Pool;
 use crate::view::Context;
 
 /// A recall has brought its units home by then, or else the claims that kept them have run out.
@@ -29,27 +30,36 @@ impl Recalls {
 
 impl PullTask {
     /// At home: has the inquiry about closed partitions name the booking's shared pools.
-    pub(super) fn ask_about_pulled_units(&mut self, ledgers: &[LedgerId], context: &Context) {
-        for &ledger in ledgers {
-            for (_, pool) in self.shared_pools(ledger, context) {
-                context.shared.surveys.want(self.home, (ledger, pool));
-            }
+    pub(super) fn ask_about_pulled_units(&mut self, context: &Context) {
+        for pool in self.all_shared_pools(context) {
+            context.shared.surveys.want(self.home, pool);
         }
     }
 
-    /// At home: since when inquiries can have named all of those. An earlier one says nothing of a pool that came later.
-    pub(super) fn knows_pools_since(&mut self, context: &Context) -> Instant {
-        let count = context.ledgers().iter().map(|&ledger| self.shared_pools(ledger, context).len()).sum();
-        let known = &mut self.pulling().shared_pools;
-        known.take_if(|(before, _)| *before < count);
-        known.get_or_insert((count, Instant::now())).1
+    /// At home: when inquiries had named all of those, or else now. An earlier proof of a closure says nothing of the others.
+    pub(super) fn all_named_at(&mut self, context: &Context) -> Instant {
+        let (begun, home, pools) = (self.pulling().begun, self.home, self.all_shared_pools(context));
+        let named_at = |pool| {
+            let named = &mut self.pulling().named;
+            // It keeps the first that it hears of, or later inquiries would outrun every proof.
+            let time = named.get(&pool).copied();
+            let time = time.or_else(|| context.shared.surveys.named_at(home, pool).filter(|&time| time >= begun));
+            named.extend(time.map(|time| (pool, time)));
+            time.unwrap_or_else(Instant::now)
+        };
+        pools.into_iter().map(named_at).max().unwrap_or(begun)
     }
 
     /// At home: the closed partitions, if a pool has come since the round began. Nobody has asked them about that.
     pub(super) fn unasked(&mut self, context: &Context) -> Vec<(PartitionId, LedgerId)> {
-        let before = self.pulling().shared_pools;
-        let since = self.knows_pools_since(context);
-        if before.is_some_and(|(_, before)| before != since) { self.round.closed.clone() } else { Vec::new() }
+        let is_unasked = !self.round.closed.is_empty()
+            && self.all_shared_pools(context).iter().any(|pool| !self.pulling().named.contains_key(pool));
+        if is_unasked { self.round.closed.clone() } else { Vec::new() }
+    }
+
+    fn all_shared_pools(&mut self, context: &Context) -> Vec<Pool> {
+        let of = |&ledger| self.shared_pools(ledger, context).into_iter().map(move |(_, pool)| (ledger, pool));
+        context.ledgers().iter().flat_map(of).collect()
     }
 
     /// At home: each with its position.

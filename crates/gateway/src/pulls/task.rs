@@ -132,8 +132,7 @@ impl PullTask {
                 && (context.network.ledgers_of(source).iter().any(is_foreign)
                     || context.shared.health.is_turned_away_from(source))
         };
-        let since = if needed == Closure::Confirmed { self.knows_pools_since(context) } else { self.pulling().begun };
-        let is_proven = |source| context.shared.exclusions.inquire((source, needed), since, self.home);
+        let mut since = (needed == Closure::InEffect).then_some(self.pulling().begun);
         let ledgers = Vec::from_iter(ledgers);
         let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers(ledger))));
         let peers = |ledger| &running[&ledger];
@@ -141,7 +140,8 @@ impl PullTask {
             ledgers.iter().flat_map(|&ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
         for source @ (partition, ledger) in all {
             let is_suspect = seems_closed(partition);
-            if is_suspect && is_proven(source) {
+            let since = is_suspect.then(|| *since.get_or_insert_with(|| self.all_named_at(context)));
+            if since.is_some_and(|since| context.shared.exclusions.inquire((source, needed), since, self.home)) {
                 self.round.closed.push(source);
                 continue;
             }
@@ -150,7 +150,7 @@ impl PullTask {
             self.round.followed.extend(peers(ledger).contains(&partition).then_some(source));
         }
         if needed == Closure::Confirmed && !self.round.suspects.is_empty() {
-            self.ask_about_pulled_units(&ledgers, context);
+            self.ask_about_pulled_units(context);
         }
         // The base chain will name the other holders, which the validators look at.
         for ledger in ledgers {

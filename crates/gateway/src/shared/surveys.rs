@@ -40,6 +40,8 @@ type Heard = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Witness>>;
 pub struct Surveys {
     /// By the partition whose validators are to be asked.
     wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
+    /// When an inquiry of that partition's validators last named a pool.
+    named: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
     heard: Mutex<Heard>,
     /// When the last survey was asked for that found units to recall, but couldn't name them. One validator's word will do for
     /// this, since a recall in vain does no harm.
@@ -93,6 +95,16 @@ impl Surveys {
         self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
         self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
         self.wanted.lock().remove(&home).unwrap_or_default()
+    }
+
+    pub fn note_inquiry(&self, home: PartitionId, (sent, pools): (Instant, &[Pool])) {
+        let mut named = self.named.lock();
+        named.retain(|_, sent| sent.elapsed() < LIFE);
+        named.extend(pools.iter().map(|&pool| ((home, pool), sent)));
+    }
+
+    pub fn named_at(&self, home: PartitionId, pool: Pool) -> Option<Instant> {
+        self.named.lock().get(&(home, pool)).copied()
     }
 
     /// Notes an answer to the inquiry about `pools` that was sent at the time `asked`.

@@ -119,7 +119,9 @@ impl Inquirer {
             pools.rotate_left(had_their_turn);
             pools.truncate(INQUIRY_POOLS_MAX);
             self.open.drain(..self.open.len().saturating_sub(OPEN_MAX));
-            self.open.push_back(Inquiry { number, sent: Instant::now(), pools: pools.clone() });
+            let sent = Instant::now();
+            context.shared.surveys.note_inquiry(context.partition, (sent, &pools));
+            self.open.push_back(Inquiry { number, sent, pools: pools.clone() });
             let sets = context.ledgers().iter().map(|&ledger| context.replica.sets().latest(ledger));
             let all = Vec::from_iter(sets.flat_map(|set| &set.validators).map(|validator| validator.card.identity));
             context.replica.send_roll_call(all, RollCall::Inquiry(number, pools).encode());
