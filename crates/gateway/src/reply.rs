@@ -163,7 +163,17 @@ impl Answer {
 
     /// For a repeat that is turned away.
     pub fn still_pending(key: String) -> Answer {
-        Outcome { key: Some(key), reason: Some(Reason::Busy), ..Outcome::default() }.into()
+        Answer::from(Outcome { key: Some(key), ..Outcome::default() }).early()
+    }
+
+    /// For one that comes before `wait_ms` has passed. A `pending` then needs a reason.
+    pub fn early(mut self) -> Answer {
+        if let Answer::Ready(outcome) = &mut self
+            && outcome.status == Status::Pending
+        {
+            outcome.reason.get_or_insert(Reason::Busy);
+        }
+        self
     }
 
     /// About the length of its JSON, as far as that can be much more than its request's.

@@ -4,7 +4,7 @@ use chimera_node::Replica;
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use crate::reply::{Answer, Outbox, Reply};
-use crate::shared::Shared;
+use crate::shared::{Phase, Shared};
 
 /// For reading, on the partition's own thread or, while that sleeps, on any other.
 #[derive(Clone, Copy)]
@@ -126,6 +126,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn answer(&mut self, reply: Reply, answer: Answer) {
-        self.outbox.post(reply, answer);
+        let is_cut_short = self.shared.drain.has_reached(Phase::Closing);
+        self.outbox.post(reply, if is_cut_short { answer.early() } else { answer });
     }
 }

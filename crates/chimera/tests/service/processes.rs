@@ -149,7 +149,8 @@ fn sigterm_answers_pending_where_no_outcome_comes() {
     let waiting = post(&site, &bundle("slow"));
     await_in_flight(&site, 1);
     site.signal(GATEWAY, Signal::TERM);
-    assert_eq!(answer(waiting).unwrap().0, 202);
+    let (status, body) = answer(waiting).unwrap();
+    assert!(status == 202 && body.contains(r#""reason":"busy""#), "{status} {body}");
     assert!(site.await_exit(GATEWAY).success());
 }
 

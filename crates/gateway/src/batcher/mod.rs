@@ -508,7 +508,8 @@ impl Batch {
         self.expires_ms = u64::MAX;
         for write in &mut self.writes {
             if let Some(reply) = write.reply.take_if(|_| write.wait_ms <= now_ms) {
-                context.answer(reply, write.pending(context.network, context.partition));
+                let answer = write.pending(context.network, context.partition);
+                context.answer(reply, if write.wait_ms > context.now_ms { answer.early() } else { answer });
             } else if write.reply.is_some() {
                 self.expires_ms = self.expires_ms.min(write.wait_ms);
             }

@@ -1,5 +1,11 @@
 //! What a gateway says once a partition accepts none of its keys, and so tells it nothing more.
 
+use std::iter::repeat_with;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Instant;
+
+use chimera_ops::Status;
 use serde_json::{Value, json};
 
 use crate::admissions::{admit, settled};
@@ -106,4 +112,31 @@ fn a_gateway_that_would_not_hear_of_the_merge_calls_no_partition_solo() {
     gauge(&cluster, 1);
     admit(&cluster, (HOTEL, "hotel"), "out", "market", &[]);
     gauge(&cluster, 0);
+}
+
+#[test]
+fn a_booking_that_its_accounts_removal_overtakes_says_why_it_is_pending_early() {
+    let (cluster, keys) = (with_agency(), AtomicU32::new(0));
+    let key = || keys.fetch_add(1, Relaxed).to_string();
+    let book = || {
+        let began = Instant::now();
+        let outcome = cluster.post("agency", ACCOUNT, &with(room_alone(&key()), json!({"wait_ms": 3_000})));
+        (outcome.status == Status::Pending && began.elapsed().as_millis() < 2_900).then_some(outcome)
+    };
+    eventually("a removal overtakes a booking", || {
+        admit(&cluster, (HOTEL, "hotel"), &key(), "market", &["market"]);
+        assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone(&key())), "refused");
+        let is_removed = AtomicBool::new(false);
+        let early = std::thread::scope(|scope| {
+            let go_on = || {
+                Vec::from_iter(repeat_with(book).take_while(|got| got.is_some() || !is_removed.load(Relaxed)).flatten())
+            };
+            let clients = [(); 8].map(|()| scope.spawn(go_on));
+            admit(&cluster, (HOTEL, "hotel"), &key(), "market", &[]);
+            is_removed.store(true, Relaxed);
+            Vec::from_iter(clients.into_iter().flat_map(|client| client.join().unwrap()))
+        });
+        assert!(early.iter().all(|outcome| outcome.reason.is_some()), "{early:?}");
+        !early.is_empty()
+    });
 }
