@@ -89,13 +89,9 @@ class Units(Judge):
             return set()
         free = self.free_throughout(ledger, pool, t0, t1)
         stays = lambda unit: not any(t0 <= move.time <= t1 for move in self.journeys.get((ledger, pool, unit), ()))
-        return (
-            free
-            if self.is_shared(ledger, pool)
-            else {
-                unit for unit in free if self.whereabouts(ledger, pool, unit, t0) == ({partition}, True) and stays(unit)
-            }
-        )
+        # A leaving sends units home without a move, so both ends of that time count.
+        is_there = lambda unit: all(self.whereabouts(ledger, pool, unit, t) == ({partition}, True) for t in (t0, t1))
+        return free if self.is_shared(ledger, pool) else {unit for unit in free if is_there(unit) and stays(unit)}
 
     def may_be_shut_out(self, account: str, t0: float, t1: float) -> bool:
         return any(self.possibly(("remove", ledger, account), t0, t1) for ledger in self.weights)
