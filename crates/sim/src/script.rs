@@ -355,9 +355,16 @@ impl World {
             self.demand("idle units go home", |world| world.idle_units_are_home(ledger))?;
             self.forget_seen_pulls(ledger);
             self.await_transfers("they arrive", ledger)?;
+            let mut places = self.books.places.clone();
             self.demand("handovers are recorded", |world| world.handovers_have_arrived(ledger))?;
             for partition in self.partitions_of(ledger) {
                 self.await_witnesses(partition, ledger)?;
+                // A move that was put off can commit during any of these waits.
+                while places != self.books.places {
+                    places.clone_from(&self.books.places);
+                    self.await_transfers("late moves arrive", ledger)?;
+                    self.await_witnesses(partition, ledger)?;
+                }
                 for seat in self.witnesses(partition, ledger) {
                     self.check_reads(seat)?;
                     self.check_stock(seat, ledger)?;
