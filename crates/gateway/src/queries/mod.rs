@@ -303,8 +303,11 @@ impl<T: Task> Queries<T> {
         };
         self.runnable.extend(self.blocked.extract_if(.., late));
         for groups in self.barriers.values_mut() {
-            for waiting in groups.iter_mut().flat_map(|(_, group)| group.extract_if(.., late)) {
-                context.answer(waiting.query.reply, Answer::error(None, errors::unconfirmed()));
+            for Waiting { mut query, .. } in groups.iter_mut().flat_map(|(_, group)| group.extract_if(.., late)) {
+                // A local read has waited only for this node to catch up.
+                let is_local = query.task.as_read().is_some_and(|read| !read.needs_barrier());
+                let error = if is_local { errors::behind() } else { errors::unconfirmed() };
+                context.answer(query.reply, Answer::error(None, error));
             }
             groups.retain(|(_, group)| !group.is_empty());
         }

@@ -126,6 +126,17 @@ fn nor_does_a_process_that_is_cut_off_together_with_some_validators() {
 }
 
 #[test]
+fn nor_does_one_that_is_cut_off_before_it_has_caught_up_with_a_partner() {
+    let (mut cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
+    ["h", "r"].iter().for_each(|name| cluster.stop(name));
+    cluster.start_validator("h");
+    cluster.await_ready("h");
+    ["s0", "s1"].iter().for_each(|name| cluster.stop(name));
+    let answer = cluster.post("h", HOTEL, &with(feed, json!({"ledger": "hotel"})));
+    assert_eq!(answer.error.map(|error| error.code), Some(ErrorCode::Behind));
+}
+
+#[test]
 fn a_dark_partner_ends_only_its_own_followed_feed() {
     let (cluster, feed) = (Cluster::start(), with(follow(), json!({"consistency": "local", "wait_ms": 50})));
     let of = |token, ledger| cluster.post("gateway", token, &with(feed.clone(), json!({"ledger": ledger})));
