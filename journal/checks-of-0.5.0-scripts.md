@@ -17,7 +17,7 @@ A model that wrote none of the fixes ran all 373 cases on e8b75ed9, up to ten at
 | `second-account-stalls-first` | The machine was too busy for its set-up. | It held at a load of 80. |
 | `snapshot-list-too-large`, `returning-validator-shuts-out-a-peer`, `narrow-link-refetches-pieces` | All three were running when the machine's disk filled up. The first two lost their validators, and the third had copied 11 of 47 MB. Their logs weren't kept, so that cause is only likely. | The first two held when run again, and the third three times. |
 
-`dark-stranger-keeps-booking-pending` was ported too. Its booking now gets the room, so the port demands that, and that the next is refused. The ports are in `known-issues/fixed`, and nobody else has checked them.
+`dark-stranger-keeps-booking-pending` was ported too. Its booking now gets the room, so the port demands that, and that the next is refused. The ports are in `known-issues/fixed`. Another model compared them and the judges below with their originals. It noted that the port of `abandoned-proposal-bars-combination` no longer checks a network that omits the new step, and that any `reason` excuses an early `pending`.
 
 `stop-overlooks-others-partitions` holds because the command no longer agrees at a marketplace's gateway, so it never gets to replace a disk.
 

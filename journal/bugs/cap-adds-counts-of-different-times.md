@@ -12,4 +12,4 @@
 
 **Cost.** A refusal takes another round if the account books that pool meanwhile. While it counts, a gateway decodes the account's outcomes on the partition's thread.
 
-**Tests.** `a_unit_that_was_booked_after_the_count_is_not_added_to_those_that_were_counted_elsewhere` in `crates/inventory/tests/inventory/capping.rs` fails without the block's part. `clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_partitions` in `crates/gateway/tests/api/pulls.rs` runs the gateway's part, but passes without it too: that matters only with three partitions, one of them slow. The test in `crates/gateway/src/pulls/gains.rs` checks the watch itself on executed blocks.
+**Tests.** `a_unit_that_was_booked_after_the_count_is_not_added_to_those_that_were_counted_elsewhere` in `crates/inventory/tests/inventory/capping.rs` fails without the block's part. `clients_that_never_pass_a_cap_together_are_never_refused_as_they_change_partitions` in `crates/gateway/tests/api/capped_pulls.rs` runs the gateway's part, but passes without it too: that matters only with three partitions, one of them slow. The test in `crates/gateway/src/pulls/gains.rs` checks the watch itself on executed blocks.

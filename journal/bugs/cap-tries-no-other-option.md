@@ -16,4 +16,4 @@ If none is left and some pool is shared, the booking is put off. The gateway wor
 **Cost.** A booking with several options of shared pools takes up to three commits to be refused for a cap, and a round of pulls for each capped option that it passes over.
 
 **Tests.** `a_booking_gets_the_first_options_that_are_within_their_caps_together` in `crates/inventory/tests/inventory/capping.rs`, and
-`an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_are_elsewhere` in `crates/gateway/tests/api/pulls.rs`.
+`an_option_that_would_pass_a_cap_is_passed_over_for_one_whose_units_or_quota_are_elsewhere` in `crates/gateway/tests/api/capped_pulls.rs`.

@@ -18,4 +18,4 @@ Solo blocks [learned to count later](solo-partition-counts-nothing.md).
 
 **Cost.** The answer waits for the next recall, which took 11 s in the script. An account to which any of the ledger's partitions is closed makes one more read of the base chain in each round of quota, and from the second round on one more pull. A count takes 192 bytes.
 
-**Tests.** `units_in_a_partition_that_has_removed_the_account_count_against_its_cap_until_they_are_revoked` in `gateway/tests/api/pulls.rs`, and `a_booking_is_refused_for_a_cap_that_is_used_up_where_the_account_has_been_removed` in `inventory/tests/inventory/capping.rs`.
+**Tests.** `units_in_a_partition_that_has_removed_the_account_count_against_its_cap_until_they_are_revoked` in `gateway/tests/api/capped_pulls.rs`, and `a_booking_is_refused_for_a_cap_that_is_used_up_where_the_account_has_been_removed` in `inventory/tests/inventory/capping.rs`.

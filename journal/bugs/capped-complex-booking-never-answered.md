@@ -11,4 +11,4 @@ It claims nothing about caps, so it is refused for one only on the block's own c
 
 **Cost.** None.
 
-**Test.** `a_search_that_is_cut_short_is_refused_under_a_cap_if_nothing_can_be_pulled` in `gateway/tests/api/pulls.rs`.
+**Test.** `a_search_that_is_cut_short_is_refused_under_a_cap_if_nothing_can_be_pulled` in `gateway/tests/api/capped_pulls.rs`.

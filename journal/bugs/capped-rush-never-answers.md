@@ -22,4 +22,4 @@ A partition with older bookings stores an entry for each account that has had a 
 Gathering takes 5 to 10 s, and up to half of the bundles of a rush's first 5 s are `pending`. In four runs, 98 to 100% of those of the next 10 s had an outcome. From one partition all had, in a median of 0.2 s.
 
 **Tests.** In `inventory/tests/inventory/capping.rs`, `the_partition_with_most_of_a_cap_books_again_what_was_cancelled_without_a_pull` and the three after it, of which the first is expected to fail.
-In `gateway/tests/api/pulls.rs`, `an_account_at_its_cap_is_refused_while_its_units_elsewhere_keep_turning_over`.
+In `gateway/tests/api/capped_pulls.rs`, `an_account_at_its_cap_is_refused_while_its_units_elsewhere_keep_turning_over`.

@@ -22,4 +22,4 @@ Giving no partition a first quota would have cost every account's first booking 
 **Cost.** A booking's advice has a new part, and a snapshot has the cessions. A shared partition's validators learn for which pools an account that is sealed there asks for quota.
 Until every partition has rules 3, the old verdict remains, but is not given while a source is silent or has unsettled releases of the pool.
 
-**Tests.** `inventory/tests/inventory/capping.rs`, and `an_account_that_has_cancelled_can_use_its_cap_again_at_once_anywhere` in `gateway/tests/api/pulls.rs`.
+**Tests.** `inventory/tests/inventory/capping.rs`, and `an_account_that_has_cancelled_can_use_its_cap_again_at_once_anywhere` in `gateway/tests/api/capped_pulls.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a first round makes one more read of the base chain.
 
-**Test.** `one_attempt_counts_the_units_in_a_partition_that_has_removed_the_account_without_a_second_recall` in `gateway/tests/api/pulls.rs`.
+**Test.** `one_attempt_counts_the_units_in_a_partition_that_has_removed_the_account_without_a_second_recall` in `gateway/tests/api/capped_pulls.rs`.

@@ -11,4 +11,4 @@ The test for a booking that no units would help also counts what it replaces, so
 
 **Cost.** A held replacement of shared pools that is rightly refused takes up to two more rounds.
 
-**Tests.** `a_held_extension_at_a_cap_pulls_the_next_night_of_its_own_room` and `a_replacement_that_grows_past_the_accounts_limit_pulls_nothing` in `gateway/tests/api/pulls.rs`.
+**Tests.** `a_held_extension_at_a_cap_pulls_the_next_night_of_its_own_room` and `a_replacement_that_grows_past_the_accounts_limit_pulls_nothing` in `gateway/tests/api/capped_pulls.rs`.

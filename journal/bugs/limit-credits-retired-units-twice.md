@@ -11,4 +11,4 @@ A gateway isn't told how far the recount has come. It plans without the retired 
 
 **Cost.** Between a retirement and its recount, a gateway may pull for a smaller option than the block would allow. If none of those has units, it lets the change be refused. That was [fixed later](gateway-plans-without-retired-units.md).
 
-**Tests.** `replaced_units_that_no_longer_count_make_no_room_for_a_larger_option` in `inventory/tests/inventory/competing.rs`, and `a_change_from_a_retired_pool_pulls_the_option_that_is_within_the_limit` in `gateway/tests/api/pulls.rs`.
+**Tests.** `replaced_units_that_no_longer_count_make_no_room_for_a_larger_option` in `inventory/tests/inventory/competing.rs`, and `a_change_from_a_retired_pool_pulls_the_option_that_is_within_the_limit` in `gateway/tests/api/capped_pulls.rs`.

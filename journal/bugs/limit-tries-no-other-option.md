@@ -12,4 +12,4 @@ if the large option comes first, the block takes that again after every pull. `c
 **Cost.** A second attempt for such a booking, and one more round if it must pull. A tester (a model) noted that in its default scope `chimera check` no longer flags such a booking under any limit, however large.
 It lists it as not judged, since other clients may have used up the limit in pools that the history doesn't show, and flagging it would accuse right answers. `--scope all` judges it, and so does every scope [where the block shows that there was room](../stricter-judges.md#a-third-pass).
 
-**Tests.** `an_option_past_the_accounts_limit_is_passed_over_wherever_the_units_lie` in `gateway/tests/api/pulls.rs`, and `a_booking_passes_over_a_larger_option_only_if_its_limit_demands_that` in `check/tests/violations/policies.rs`.
+**Tests.** `an_option_past_the_accounts_limit_is_passed_over_wherever_the_units_lie` in `gateway/tests/api/capped_pulls.rs`, and `a_booking_passes_over_a_larger_option_only_if_its_limit_demands_that` in `check/tests/violations/policies.rs`.

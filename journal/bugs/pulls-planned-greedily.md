@@ -15,4 +15,4 @@ in a rush all bookings would ask for the same rooms, and one would win in each r
 **Cost.** A gateway builds a few scratch pools for a booking whose legs compete for a shared pool, or that lacks quota.
 
 **Tests.** `legs_that_compete_pull_whatever_choice_serves_them_all` and `a_replacement_counts_on_the_units_of_the_held_one_that_it_ends` in
-`inventory/tests/inventory/pulling.rs`, and `a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_legs` in `gateway/tests/api/pulls.rs`.
+`inventory/tests/inventory/pulling.rs`, and `a_cap_refuses_no_booking_for_how_many_options_it_has_or_for_the_order_of_its_legs` in `gateway/tests/api/capped_pulls.rs`.

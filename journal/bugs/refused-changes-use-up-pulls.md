@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `a_change_of_a_booking_that_cannot_be_replaced_pulls_nothing` in `gateway/tests/api/pulls.rs`.
+**Test.** `a_change_of_a_booking_that_cannot_be_replaced_pulls_nothing` in `gateway/tests/api/capped_pulls.rs`.

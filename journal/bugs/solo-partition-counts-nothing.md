@@ -14,5 +14,5 @@ so all those units were held at that moment, however stale the gateway is. At fi
 
 **Cost.** A count and its acknowledgement for each recall in an outage, and 8 bytes for each count.
 
-**Tests.** `units_in_a_partition_that_has_removed_the_account_count_while_that_partner_is_dark` in `gateway/tests/api/pulls.rs`, and `a_solo_partition_counts_only_the_units_that_no_merge_can_void` in `inventory/tests/inventory/capping.rs`.
+**Tests.** `units_in_a_partition_that_has_removed_the_account_count_while_that_partner_is_dark` in `gateway/tests/api/capped_pulls.rs`, and `a_solo_partition_counts_only_the_units_that_no_merge_can_void` in `inventory/tests/inventory/capping.rs`.
 `a_solo_partition_counts_however_long_the_outage_is` in `room.rs` there is expected to fail. With a build that ends pulls after one solo block, a real gateway had its refusal after 12 s.
