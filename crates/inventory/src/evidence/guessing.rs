@@ -71,6 +71,8 @@ struct Candidates {
 enum Round {
     Alone,
     ByClue,
+    /// Many holds may share a deadline, so this clue has a round of its own.
+    ByExpiry,
     Any,
     /// Of extensions, and then of bookings.
     CutShort,
@@ -96,7 +98,8 @@ impl Inventory {
         let riddles = Vec::from_iter(dossiers.iter().map(|dossier| riddles_in(dossier, &whole)));
         let mut budgets = Vec::from_iter(riddles.iter().map(|own| GUESSES_MAX + GUESSES_PER_RIDDLE * own.len()));
         let mut candidates = BTreeMap::new();
-        for round in [Round::Alone, Round::ByClue, Round::Any, Round::CutShort, Round::CutShortByHold] {
+        for round in [Round::Alone, Round::ByClue, Round::ByExpiry, Round::Any, Round::CutShort, Round::CutShortByHold]
+        {
             let is_open = |dossier: &Dossier, known: &BTreeMap<Hash, Body>, Riddle { leaf, .. }: &Riddle| {
                 !known.contains_key(&leaf.operation) && !dossier.salted.contains(&leaf.operation)
             };
@@ -235,19 +238,20 @@ impl Riddle {
     fn solve(&self, round: Round, candidates: Option<&Candidates>, budget: &mut usize) -> Option<Body> {
         let earlier: Box<dyn Iterator<Item = Option<&Earlier>>> = match (round, self.is_booking) {
             (Round::Alone, true) => Box::new(std::iter::once(None)),
-            (Round::Alone | Round::CutShortByHold, false) | (Round::CutShort, true) => return None,
-            (Round::CutShortByHold, true) => {
+            (Round::Alone | Round::ByExpiry | Round::CutShortByHold, false) | (Round::CutShort, true) => return None,
+            (Round::ByExpiry | Round::CutShortByHold, true) => {
                 Box::new(candidates?.with(Clue::Expiry(self.leaf.verdict.expires_ms?), self.time_ms).map(Some))
             }
             (Round::ByClue, _) => {
                 let candidates = candidates?;
-                Box::new(self.clues().into_iter().flat_map(|clue| candidates.with(clue, self.time_ms)).map(Some))
+                let clues = self.clues().into_iter().filter(|clue| !matches!(clue, Clue::Expiry(_)));
+                Box::new(clues.flat_map(|clue| candidates.with(clue, self.time_ms)).map(Some))
             }
             (Round::Any | Round::CutShort, _) => Box::new(candidates?.before(self.time_ms).map(Some)),
         };
         // Guesses are counted, and not timed, so that a plan doesn't depend on its machine.
         let mut scratch = Vec::new();
-        for earlier in earlier {
+        for earlier in earlier.filter(|own| own.is_none_or(|own| own.key != self.leaf.key)) {
             *budget = budget.checked_sub(1)?;
             for body in self.guesses(round, earlier) {
                 *budget = budget.checked_sub(1)?;

@@ -135,3 +135,18 @@ fn the_operations_that_are_not_found_are_counted() {
         assert_eq!(chain.app.guess_operations(edge_of(chain, HOTEL), &chain.sets, &mut [dossier]), Some(vec![lacking]));
     }
 }
+
+fn at_hotel(key: &str, units: &[(&str, u16)]) -> Value {
+    let legs = units.iter().map(|(pool, unit)| json!({"ledger": "hotel", "pools": [pool], "units": [unit]}));
+    let seat = json!({"ledger": "rail", "pools": ["berth"], "units": [units[0].1]});
+    json!({"op": "book", "key": key, "legs": Vec::from_iter(legs.chain([seat]))})
+}
+
+#[test]
+fn a_replacement_of_several_legs_is_not_tried_as_its_own_original() {
+    let old = with(at_hotel("old", &[("suite", 0), ("room", 0)]), "hold_ms", 600_000);
+    let new = with(with(at_hotel("new", &[("suite", 1), ("room", 1)]), "replaces", "old"), "hold_ms", 900_000);
+    let mut disaster = with_more_pools(|world| _ = world.send(old.clone()));
+    recover_after(&mut disaster, [new, amend("confirm", "pay", "new")]);
+    assert_eq!(disaster.kept.main().state("old"), Replaced);
+}
