@@ -32,7 +32,7 @@ impl PullTask {
     /// At home: has the inquiry about closed partitions name the booking's shared pools.
     pub(super) fn ask_about_pulled_units(&mut self, context: &Context) {
         for pool in self.all_shared_pools(context) {
-            context.shared.surveys.want(self.home, pool);
+            context.shared.surveys.want(self.home, pool, self.pulling().begun);
         }
     }
 

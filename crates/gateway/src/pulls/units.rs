@@ -290,13 +290,13 @@ impl PullTask {
         // One inquiry on the base chain serves the bookings of all partitions.
         let base = unseen.iter().copied().any(is_unused).then(|| context.network.base_chain(ledger));
         if let Some(base) = base {
-            context.shared.surveys.want(base, (ledger, digest));
+            context.shared.surveys.want(base, (ledger, digest), since);
             context.shared.exclusions.want_inquiry(base);
         }
         if !unseen.iter().all(|&source| is_unused(source) || round.suspects.contains(&(source, ledger))) {
             return None;
         }
-        context.shared.surveys.want(base.unwrap_or(self.home), (ledger, digest));
+        context.shared.surveys.want(base.unwrap_or(self.home), (ledger, digest), since);
         let transits = Vec::from_iter(round.transits.iter().filter(|(own, _)| *own == at).map(|&(_, transit)| transit));
         let seen = sources_of(ledger, &round.heard);
         let (surveys, set) = (&context.shared.surveys, context.replica.sets().latest(ledger));

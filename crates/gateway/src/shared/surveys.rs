@@ -38,8 +38,8 @@ type Heard = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Witness>>;
 
 #[derive(Default)]
 pub struct Surveys {
-    /// By the partition whose validators are to be asked.
-    wanted: Mutex<BTreeMap<PartitionId, BTreeSet<Pool>>>,
+    /// By the partition whose validators are to be asked, each with when the oldest request that wants it began.
+    wanted: Mutex<BTreeMap<PartitionId, BTreeMap<Pool, Instant>>>,
     /// When an inquiry of that partition's validators last named a pool.
     named: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
     heard: Mutex<Heard>,
@@ -87,14 +87,18 @@ impl Looks<'_> {
 }
 
 impl Surveys {
-    pub fn want(&self, home: PartitionId, pool: Pool) {
-        self.wanted.lock().entry(home).or_default().insert(pool);
+    pub fn want(&self, home: PartitionId, pool: Pool, since: Instant) {
+        let mut wanted = self.wanted.lock();
+        wanted.entry(home).or_default().entry(pool).and_modify(|first| *first = since.min(*first)).or_insert(since);
     }
 
-    pub fn take_wanted(&self, home: PartitionId) -> BTreeSet<Pool> {
+    /// Those that have waited longest for an inquiry come first, so that one booking's pools are named together.
+    pub fn take_wanted(&self, home: PartitionId) -> Vec<Pool> {
         self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
         self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
-        self.wanted.lock().remove(&home).unwrap_or_default()
+        let wanted = self.wanted.lock().remove(&home).unwrap_or_default();
+        let waits_since = |(pool, since): (Pool, Instant)| (self.named_at(home, pool).max(Some(since)), pool);
+        BTreeSet::from_iter(wanted.into_iter().map(waits_since)).into_iter().map(|(_, pool)| pool).collect()
     }
 
     pub fn note_inquiry(&self, home: PartitionId, (sent, pools): (Instant, &[Pool])) {
@@ -203,6 +207,25 @@ mod tests {
     type Channels<'a> = &'a [(PartitionId, (u64, u64))];
     const SETTLED: [Channels; 2] =
         [&[(PartitionId::listed(0), (2, 5)), (PartitionId::listed(2), (3, 0))], &[(PartitionId::listed(1), (0, 3))]];
+
+    #[test]
+    fn the_pools_that_have_waited_longest_are_named_first() {
+        let (surveys, home, start) = (Surveys::default(), PartitionId::listed(0), Instant::now());
+        let week = |number: u64| BTreeSet::from_iter((0..7).map(|day| (0, PoolDigest::of(&format!("{number}-{day}")))));
+        let next = || {
+            for number in 0..3 {
+                week(number)
+                    .into_iter()
+                    .for_each(|pool| surveys.want(home, pool, start + Duration::from_millis(number)));
+            }
+            surveys.take_wanted(home)[..7].to_vec()
+        };
+        for (turn, number) in (10..).zip([0, 1, 2, 0]) {
+            let pools = next();
+            assert_eq!(pools, Vec::from_iter(week(number)));
+            surveys.note_inquiry(home, (start + Duration::from_millis(turn), &pools));
+        }
+    }
 
     fn told(free: &str, doubtful: &str) -> [chimera_node::survey::Packed; 2] {
         [free, doubtful].map(|units| units.parse::<Units>().unwrap_or_default().into())

@@ -121,7 +121,7 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
             return Ok(findings);
         }
         for &pool in unsure.intersection(&findings.doubted).filter(|pool| findings.unseen(pool).next().is_some()) {
-            shared.surveys.want(findings.base, (site.0, pool));
+            shared.surveys.want(findings.base, (site.0, pool), since);
             shared.exclusions.want_inquiry(findings.base);
         }
         shared.node().inspect(|node| _ = node.send(findings.base, ()));

@@ -114,9 +114,7 @@ impl Inquirer {
         {
             let number = last.map_or(context.shared.health.process, |last| last.number.wrapping_add(1));
             // If there are too many, they take turns.
-            let mut pools = Vec::from_iter(context.shared.surveys.take_wanted(context.partition));
-            let had_their_turn = pools.partition_point(|pool| Some(pool) <= last.and_then(|last| last.pools.last()));
-            pools.rotate_left(had_their_turn);
+            let mut pools = context.shared.surveys.take_wanted(context.partition);
             pools.truncate(INQUIRY_POOLS_MAX);
             self.open.drain(..self.open.len().saturating_sub(OPEN_MAX));
             let sent = Instant::now();
