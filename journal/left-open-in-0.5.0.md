@@ -22,6 +22,8 @@
 
 | Bug | Was a fix tried? | Test |
 |---|---|---|
+| A check just after a readmission leaves out a partition | No | Yes |
+| A refusal while units leave a closed partition | No. It isn't traced, and may be the judge's fault. | No |
 | A token's false recoveries verify | Argued | Yes |
 | A kept write's token is refused after a recovery without witnesses | No | `record/recoveries --strict` |
 | A gateway with a rival charter says `unknown` | No. It needs a new form of token. | Yes |
@@ -61,7 +63,3 @@
 | Leaked keys, a partner's rival set, the 128 openings for imports, and a faulty leader's power | No | Some |
 
 No fix was tried for the slow answers and the waste, since this release has no work on speed. [Another page](promises-of-0.3.0.md) has the older promises that are still weaker.
-
-## Seen once, and not traced
-
-`record/run 8801 90 --network three --churn --lanes --scenarios remove_account weeks` once found a `check` that denied what a booking would have got, on a build between c014d822 and 3d3e9021. Its record wasn't kept, and four more runs didn't show it.
