@@ -21,6 +21,8 @@ A model that wrote none of the fixes ran all 373 cases on e8b75ed9, up to ten at
 
 `stop-overlooks-others-partitions` holds because the command no longer agrees at a marketplace's gateway, so it never gets to replace a disk.
 
+122 of the cases, mostly of recoveries, pulls and commands, held again on 9fbe768f.
+
 ## The record
 
 | Judge | Before | Now | What it showed |

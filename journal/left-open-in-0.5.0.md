@@ -37,6 +37,7 @@
 
 | Bug | Was a fix tried? | Test |
 |---|---|---|
+| A half-opened side stalls in an outage | No. It isn't traced. | Yes |
 | Rival charters in a race, and a move that 0.4.0 made too early | Yes. The commands refuse both, which leaves the race and networks that are in that state. | Yes |
 | A very large rush on a busy machine | Yes. All 48,000 got outcomes on a quiet one. | Yes |
 | Paused leaders delay going solo | Yes. A cap on the margin ended the stall, but would stop slow blocks, so it was undone. | Yes |

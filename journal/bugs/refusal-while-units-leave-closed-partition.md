@@ -1,6 +1,6 @@
 # A refusal while units leave a closed partition (open, and not traced)
 
-**Found by** `record/run 8801 90 --network three --churn --lanes --scenarios remove_account weeks`, and the same with 8804, each once in six runs of 9fbe768f on a busy machine.
+**Found by** `record/run 8801 90 --network three --churn --lanes --scenarios remove_account weeks`, and the same with 8804, in two of six runs of 9fbe768f on a busy machine. One of five runs of e8b75ed9 broke the same checks, and none of five of cbe1df36.
 
 **How it showed.** While a ledger had removed the account, its booking was refused as `sold_out`. Reads just afterwards found enough units on the base chain and in open partitions.
 
