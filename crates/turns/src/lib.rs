@@ -3,26 +3,30 @@
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex};
+use std::thread::{self, ThreadId};
 
 const CORES_PER_NETWORK: usize = 4;
 const UNPOISONED: &str = "nothing panics while it counts";
 
-static RUNNING: Mutex<usize> = Mutex::new(0);
+/// The test that runs each network.
+static RUNNING: Mutex<Vec<ThreadId>> = Mutex::new(Vec::new());
 static ENDED: Condvar = Condvar::new();
 static TAKEN: AtomicU8 = AtomicU8::new(0);
 
 /// The right to run one network, until it is dropped.
 pub struct Turn {
     number: u8,
+    test: ThreadId,
 }
 
 impl Turn {
-    /// Waits until the machine has room.
+    /// Waits until the machine has room. A test that has a turn gets another at once, or it could wait for itself.
     pub fn take() -> Turn {
-        let room = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_NETWORK);
-        let running = RUNNING.lock().expect(UNPOISONED);
-        *ENDED.wait_while(running, |running| *running >= room).expect(UNPOISONED) += 1;
-        Turn { number: TAKEN.fetch_add(1, Relaxed).wrapping_add(1) }
+        let room = thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_NETWORK);
+        let (running, test) = (RUNNING.lock().expect(UNPOISONED), thread::current().id());
+        let is_full = |running: &mut Vec<ThreadId>| running.len() >= room && !running.contains(&test);
+        ENDED.wait_while(running, is_full).expect(UNPOISONED).push(test);
+        Turn { number: TAKEN.fetch_add(1, Relaxed).wrapping_add(1), test }
     }
 
     /// A loopback address of its own. On 127.0.0.1, any program's connection could take the port of a stopped process.
@@ -34,7 +38,9 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *RUNNING.lock().expect(UNPOISONED) -= 1;
+        let mut running = RUNNING.lock().expect(UNPOISONED);
+        let place = running.iter().position(|test| *test == self.test).expect("a turn is counted");
+        running.swap_remove(place);
         ENDED.notify_one();
     }
 }

@@ -1,13 +1,15 @@
 //! Runs the real binary, as a user would.
-#![allow(dead_code, reason = "each test file uses a part")]
+#![allow(dead_code, reason = "each test program uses a part")]
 
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use chimera_localnet::{Localnet, Manifest};
+use chimera_turns::Turn;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -94,7 +96,8 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 /// Up to 20 ports in a row, below those that localnets take.
 pub fn free_ports<const N: usize>() -> [u16; N] {
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut firsts = (0..400).map(|n| 2_000 + (std::process::id() + n) as u16 % 400 * 20);
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let mut firsts = (0..400).map(|_| 2_000 + (std::process::id() + TRIED.fetch_add(1, Relaxed)) as u16 % 400 * 20);
     let first = firsts.find(|&first| (first..first + 20).all(is_free)).unwrap();
     std::array::from_fn(|offset| first + offset as u16)
 }
@@ -130,18 +133,23 @@ impl Drop for Guard {
 pub struct Net {
     pub supervisor: Guard,
     pub home: TempDir,
+    _turn: Turn,
 }
 
 impl Net {
     pub fn up(flags: &[&str]) -> Net {
-        let home = tempfile::tempdir().unwrap();
-        Net { supervisor: Net::supervise(home.path(), flags), home }
+        Net::up_in(tempfile::tempdir().unwrap(), flags)
+    }
+
+    pub fn up_in(home: TempDir, flags: &[&str]) -> Net {
+        let _turn = Turn::take();
+        Net { supervisor: Net::supervise(home.path(), flags), home, _turn }
     }
 
     /// Without the reference inventory.
     pub fn up_empty(flags: &[&str]) -> Net {
-        let home = tempfile::tempdir().unwrap();
-        Net { supervisor: Net::supervise_empty(home.path(), flags), home }
+        let (home, _turn) = (tempfile::tempdir().unwrap(), Turn::take());
+        Net { supervisor: Net::supervise_empty(home.path(), flags), home, _turn }
     }
 
     pub fn supervise(home: &Path, flags: &[&str]) -> Guard {

@@ -1,7 +1,5 @@
 //! Real nodes on loopback, with a hook that runs closures on their partitions' threads.
 
-#![allow(dead_code, reason = "each test file uses a part")]
-
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;

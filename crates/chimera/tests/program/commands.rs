@@ -1,14 +1,12 @@
 //! What a marketplace and an operator do on a healthy network.
 
-mod common;
-
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
+use crate::common::*;
 use chimera_node::read_key;
 use chimera_ops::Units;
 use chimera_types::{Quorum, Scheme, Sets, Signers};
-use common::*;
 use serde_json::{Value, json};
 
 #[test]

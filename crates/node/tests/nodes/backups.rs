@@ -1,12 +1,10 @@
 //! A backup only reads its source, and is made only if it is whole.
 
-mod common;
-
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use crate::common::*;
 use chimera_node::*;
-use common::*;
 use serde_json::json;
 
 fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {

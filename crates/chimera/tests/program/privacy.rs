@@ -1,17 +1,15 @@
 //! A rival with a gateway of its own finds nothing of another marketplace's bookings, live or after a start from nothing.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod partners;
 mod rival;
 
 use std::path::Path;
 
+use crate::common::*;
 use chimera_client::{Client, Config};
 use chimera_localnet::Request;
 use chimera_ops::Status;
 use chimera_types::Secret;
-use common::*;
 use rival::Rival;
 use serde_json::{Value, json};
 

@@ -1,14 +1,12 @@
 //! What one message can cost a validator, with real signatures. Each of these once stopped a partition for seconds.
 
-mod common;
-
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use crate::common::*;
 use chimera_consensus::{Message, Proposal, Route};
 use chimera_node::*;
 use chimera_types::*;
-use common::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 

@@ -1,14 +1,12 @@
 //! Data directories that are old copies, of an older format, damaged, or another network's.
 
-mod common;
-
 use std::path::{Path, PathBuf};
 
+use crate::common::*;
 use chimera_consensus::{Record, Standing};
 use chimera_node::*;
 use chimera_store::{Durability, Store};
 use chimera_types::Disk;
-use common::*;
 use serde_json::json;
 
 /// It starts no `cp`, since a child briefly holds the sockets of the other tests' nodes.

@@ -9,9 +9,9 @@ use chimera_ops::wire::PoolDigest;
 use chimera_types::*;
 use serde_json::{Value, json};
 
+use super::rival::Rival;
+use super::{as_operator, contains, mentions};
 use crate::common::*;
-use crate::rival::Rival;
-use crate::{as_operator, contains, mentions};
 
 /// With fewer ledgers the genesis would list every partition.
 const NETWORK: &str = "name,region,air,bus,hotel,rail

@@ -1,24 +1,17 @@
 //! Combinations that nobody has set up, on a network whose genesis has only base chains.
 
-#[path = "openings/checks.rs"]
 mod checks;
-mod common;
-#[path = "openings/outcomes.rs"]
 mod outcomes;
-#[path = "openings/reads.rs"]
 mod reads;
-#[path = "openings/recalls.rs"]
 mod recalls;
-#[path = "openings/refusals.rs"]
 mod refusals;
-#[path = "openings/searches.rs"]
 mod searches;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use crate::common::*;
 use chimera_localnet::{GatewayEntry, Request};
-use common::*;
 use serde_json::{Value, json};
 
 const NETWORK: &str = "name,region,air,bus,hotel,rail

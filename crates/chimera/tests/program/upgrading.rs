@@ -5,18 +5,16 @@
 //! ledgers, or with transfers between siblings and parts of a cap on their way. From 0.4.0 on they have archives, kept and
 //! amended legs and offers, and the added ledgers have partitions that are open, half open and left.
 
-mod common;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
+use crate::common::*;
 use chimera_client::{Client, Config};
 use chimera_ops::{Booking, BookingState, Change, Operation, Outcome, Reason, Request, Status};
 use chimera_types::Rules;
-use common::*;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};

@@ -1,17 +1,15 @@
 //! Real nodes whose logs are damaged.
 
-mod common;
-
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::common::*;
 use chimera_consensus::{Record, Repairs};
 use chimera_inventory::{ColdStorage, Config, Inventory};
 use chimera_node::Replica;
 use chimera_store::{Durability, Store, place_of};
 use chimera_types::{Disk, Height};
-use common::*;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 

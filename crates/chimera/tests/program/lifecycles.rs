@@ -1,8 +1,6 @@
 //! Random lives of bookings on a few scarce rooms, against real processes, with the checker as the judge.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use fastrand::Rng;
 use serde_json::{Value, json};
 

@@ -1,14 +1,12 @@
 //! What a validator keeps of other ledgers, and what it tells them.
 
-mod common;
-
 use std::time::Duration;
 
+use crate::common::*;
 use chimera_consensus::Message;
 use chimera_net::{Settings, Transport};
 use chimera_node::Config;
 use chimera_types::*;
-use common::*;
 use serde_json::json;
 
 /// Validator 1 sends validator 0 two votes for one height of the hotel's chain, until that has had its effect.

@@ -1,17 +1,15 @@
 //! Peers and clients that flood a real network must not stop it, bloat it, or keep another client from booking.
 
-mod common;
-
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::common::*;
 use chimera_consensus::{Message, SideStatus, Standing, Status};
 use chimera_net::{Endpoint, Event, FRAME_BYTES_MAX, Settings, Transport};
 use chimera_types::*;
-use common::*;
 
 const PARTITION: &str = "hotel+rail";
 const BUNDLES_PER_FLOOD: usize = 3;

@@ -1,15 +1,13 @@
 //! Mistakes in the set-up, failing disks, and peers and callers that ask too much.
 
-mod common;
-
 use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use crate::common::*;
 use chimera_net::{Event, Settings, Transport};
 use chimera_node::*;
-use common::*;
 use serde_json::json;
 
 fn refusal(config: &Config) -> String {

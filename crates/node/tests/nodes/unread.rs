@@ -1,17 +1,15 @@
 //! Reads that can't be made. They say nothing about what the disk holds.
 
-mod common;
-
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::common::*;
 use chimera_consensus::{History, OpenError, Timing};
 use chimera_inventory::Inventory;
 use chimera_node::*;
 use chimera_store::{Directory, Durability, MemoryDirectory, Store, StoreError};
 use chimera_types::Hash;
-use common::*;
 
 /// A stopped validator that has the booking `a`.
 fn stopped() -> Cluster {

@@ -1,12 +1,10 @@
 //! Failures and changes of validators, on real processes.
 
-mod common;
-
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use crate::common::*;
 use chimera_localnet::Request;
-use common::*;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -60,7 +58,7 @@ fn a_localnet_resumes_from_a_directory_that_has_moved() {
     let home = tempfile::tempdir().unwrap();
     std::fs::rename(net.path("net"), home.path().join("net")).unwrap();
 
-    let moved = Net { supervisor: Net::supervise(home.path(), &[]), home };
+    let moved = Net::up_in(home, &[]);
     moved.assert_kept(&booked, &[]);
     moved.bundle("after", "rail");
     assert!(!net.path("net").exists());

@@ -1,13 +1,11 @@
 //! A ledger and a partition join a localnet.
 
-mod common;
-
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use crate::common::*;
 use chimera_client::{Client, Config};
 use chimera_localnet::Request;
 use chimera_ops::Status;
-use common::*;
 use serde_json::{Value, json};
 
 const DECK: &str = "Piraeus-Naxos/2027-07-14/deck";

@@ -1,7 +1,5 @@
 //! A network set up from public cards and config files, with no localnet.
 
-mod common;
-
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
@@ -9,8 +7,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
+use crate::common::*;
 use chimera_types::{Ballot, Evidence, Hash, Kind, PartitionId, Scheme, Secret, Statement, Vote};
-use common::*;
 use rustix::process::Signal;
 
 fn mode(path: &Path) -> u32 {

@@ -1,13 +1,11 @@
 //! `chimera bench` against real processes, with each history judged by `chimera check`.
 
-mod common;
-
 use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
+use crate::common::*;
 use chimera_localnet::Request;
-use common::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

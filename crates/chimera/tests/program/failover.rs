@@ -1,10 +1,8 @@
 //! Commands whose gateways are cut off, hang or have just started.
 
-mod common;
-
 use std::process::Stdio;
 
-use common::*;
+use crate::common::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -1,14 +1,12 @@
 //! What each release left behind still opens and verifies. `fixtures/make` adds a release's folder.
 
-mod common;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use common::*;
+use crate::common::*;
 use serde_json::{Value, json};
 
 fn releases() -> Vec<PathBuf> {

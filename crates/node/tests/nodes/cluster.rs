@@ -1,14 +1,12 @@
 //! Several real nodes, with TLS and synced logs.
 
-mod common;
-
 use std::time::Duration;
 
+use crate::common::*;
 use chimera_consensus::Message;
 use chimera_net::{Settings, Transport};
 use chimera_node::{Config, Seed, initialize};
 use chimera_types::{Ballot, Hash, Kind, Scheme, Statement, Vote, encode};
-use common::*;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 

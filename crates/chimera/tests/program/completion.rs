@@ -1,12 +1,10 @@
 //! A command exits with 0 only when its job is done, and does nothing that it wasn't asked to.
 
-mod common;
-
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use common::*;
+use crate::common::*;
 use rustix::process::Signal;
 use serde_json::json;
 
