@@ -56,7 +56,7 @@ impl ServerCertVerifier for Trusting {
 
 fn preamble(partition: u16) -> Vec<u8> {
     let padded = tag(chimera_types::PartitionId::listed(partition), &[0; 16]);
-    [&b"CHIMERA\x04"[..], &NETWORK.0, &[0], &padded[..16]].concat()
+    [&b"CHIMERA\x05"[..], &NETWORK.0, &[0], &padded[..16]].concat()
 }
 
 fn header(length: usize) -> Vec<u8> {

@@ -2,7 +2,7 @@
 //!
 //! A header names its rules in the domains of its `body` and `channels` hashes, so its shape never changes. A chain
 //! never goes back to older rules. There is one state machine, which asks a flag wherever releases differ.
-//! Those of rules 4 are below, and those of rules 5 have a module for each topic.
+//! Those of rules 4 are below, and later ones have a module for each topic.
 
 mod budgets;
 mod charters;
@@ -30,14 +30,16 @@ pub enum Rules {
     V4,
     /// Those of 0.5.0.
     V5,
+    /// Those of 0.6.0.
+    V6,
 }
 
 impl Rules {
-    pub const LATEST: Rules = Rules::V5;
+    pub const LATEST: Rules = Rules::V6;
     /// The oldest that a new block may have. They need no consent, since the whole network stopped for them.
-    pub const FLOOR: Rules = Rules::V5;
+    pub const FLOOR: Rules = Rules::V6;
     /// Newest first.
-    pub const ALL: [Rules; 5] = [Rules::V5, Rules::V4, Rules::V3, Rules::V2, Rules::V1];
+    pub const ALL: [Rules; 6] = [Rules::V6, Rules::V5, Rules::V4, Rules::V3, Rules::V2, Rules::V1];
 
     /// The number in hash domains, and the format of a snapshot taken under these rules.
     pub fn number(self) -> u32 {

@@ -1,4 +1,4 @@
-//! A process that meets a release before 0.5.0 says so, whichever of them dials.
+//! A process that meets a release before 0.6.0 says so, whichever of them dials.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -20,7 +20,7 @@ fn a_gateway_and_a_validator_each_name_an_older_release_in_their_logs() {
     site.start(GATEWAY);
     eventually("the gateway's warning", || {
         old.incoming().map_while(Result::ok).for_each(drop);
-        site.read(&format!("{GATEWAY}.log")).contains("it may run a release before 0.5.0").then_some(())
+        site.read(&format!("{GATEWAY}.log")).contains("it may run a release before 0.6.0").then_some(())
     });
     drop(old);
 

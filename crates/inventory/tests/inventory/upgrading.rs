@@ -96,7 +96,7 @@ fn a_partition_takes_up_newer_rules_once_every_ledger_has_consented() {
 }
 
 #[test]
-fn no_block_needs_a_consent_to_rules_5_under_any_genesis() {
+fn no_block_needs_a_consent_to_rules_6_under_any_genesis() {
     for format in 1..=GENESIS_FORMAT {
         let network = Network::with_scheme(Genesis { format, ..NETWORK.genesis().clone() }, Scheme::Simulated).unwrap();
         let chain = Chain::at_origin(&network, PartitionId::listed(4), u64::MAX);
@@ -111,7 +111,7 @@ fn no_block_needs_a_consent_to_rules_5_under_any_genesis() {
                 settled: 0,
                 body: network.origin(PartitionId::listed(4)),
             };
-            assert_eq!(Rules::numbered(chain.app.agreed_rules(&draft)), Some(Rules::V5));
+            assert_eq!(Rules::numbered(chain.app.agreed_rules(&draft)), Some(Rules::V6));
         }
     }
 }
@@ -129,8 +129,8 @@ fn validators_refuse_a_consent_to_rules_that_they_do_not_know() {
 }
 
 #[test]
-fn a_ledger_whose_partner_is_dark_takes_up_rules_5_alone_and_the_book_follows_at_the_merge() {
-    for old in [Rules::V1, Rules::V2, Rules::V3, Rules::V4] {
+fn a_ledger_whose_partner_is_dark_takes_up_rules_6_alone_and_the_book_follows_at_the_merge() {
+    for old in [Rules::V1, Rules::V2, Rules::V3, Rules::V4, Rules::V5] {
         let mut world = World::stocked_under(old);
         world.send(trip("paid", 1));
         world.send(with(trip("held", 2), "hold_ms", 10_000));

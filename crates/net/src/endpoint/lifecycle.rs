@@ -191,7 +191,7 @@ impl Endpoint {
         if peer.failed_handshakes == FAILED_HANDSHAKES_TO_WARN {
             tracing::warn!(
                 addresses = ?peer.addresses, %reason,
-                "every handshake with a peer fails; it may run a release before 0.5.0, have another key or network, or lack this partition"
+                "every handshake with a peer fails; it may run a release before 0.6.0, have another key or network, or lack this partition"
             );
         }
     }

@@ -115,8 +115,8 @@ fn the_format_is_raised_only_once_every_log_has_opened_and_before_any_is_written
 
     copy(&sound, &data);
     restart(&mut cluster);
-    // The released programs refuse every format above 3.
-    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 4\n"));
+    // The released programs refuse every format above 4.
+    assert!(std::fs::read_to_string(&label).unwrap().starts_with("format = 5\n"));
 }
 
 #[test]

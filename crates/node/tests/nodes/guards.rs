@@ -27,8 +27,8 @@ fn a_data_directory_serves_one_process_key_network_and_format() {
     let other = Cluster::new(&[0], &[0]);
     assert!(refusal(&Config { genesis: other.config(0).genesis, ..config.clone() }).contains("another network"));
     assert!(refusal(&Config { data_dir: other.dir.path().into(), ..config.clone() }).contains("not a data directory"));
-    std::fs::write(config.data_dir.join("node.toml"), "format = 5\nnews = true").unwrap();
-    assert!(refusal(&config).contains("has format 5"));
+    std::fs::write(config.data_dir.join("node.toml"), "format = 6\nnews = true").unwrap();
+    assert!(refusal(&config).contains("has format 6"));
 }
 
 #[test]
