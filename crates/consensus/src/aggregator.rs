@@ -204,7 +204,7 @@ impl Aggregator {
             self.open.range(first..).take_while(|(other, _)| same_place(other)).filter(|(other, _)| *other != this);
         rivals.find_map(|(other, tally)| {
             let member = tally.committee.index_of(voter)?;
-            let other = Vote { statement: other.clone(), share: tally.shares.get(&member)?.0 };
+            let other = Vote::new(other.clone(), tally.shares.get(&member)?.0);
             let offender = tally.committee.members()[member].card.vote_key;
             Some(Evidence { partition: sets.partition(), offender, votes: [other, vote.clone()] })
         })
@@ -287,7 +287,7 @@ mod tests {
     /// Adds a vote that `voter` sent and `signer` signed.
     fn add(aggregator: &mut Aggregator, statement: &Statement, voter: u8, signer: u8) -> bool {
         let share = secret(signer).share(Scheme::Simulated, &statement.digest(&NETWORK, JOINT));
-        let vote = Vote { statement: statement.clone(), share };
+        let vote = Vote::new(statement.clone(), share);
         aggregator.add(secret(voter).identity(), &vote, None, &sets(), Duration::ZERO)
     }
 

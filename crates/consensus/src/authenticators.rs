@@ -59,7 +59,7 @@ pub(crate) fn check(
     mac: Mac,
 ) -> Option<Authenticated> {
     let statement = Some(&polka.statement).filter(|s| s.kind == Kind::OneB && suffice(cx, chain, pacemaker, s))?;
-    Authenticated::check(cx.sets(), keys(cx, cx.members.placement(&statement.ballot)), polka, mac)
+    Authenticated::check(cx.sets(), keys(cx, cx.members.placement(&statement.ballot)), polka, &[mac])
 }
 
 /// MACs serve only for ordinary blocks, and only once a quorum of the same ballot was verified. So every lock has a

@@ -183,7 +183,7 @@ impl Membership {
     /// The other ledgers may still be locked on such a polka, or need such a snapshot.
     pub fn is_of_every_ledger(&self, quorum: &Quorum) -> bool {
         let sets = quorum.statement.ballot.sets.len();
-        self.sets.signatories(quorum).is_ok_and(|voters| voters.quorate(quorum.signers.iter()).len() == sets)
+        self.sets.signatories(quorum).is_ok_and(|voters| voters.quorate_in(quorum).len() == sets)
     }
 
     pub fn validator_count(&self) -> usize {

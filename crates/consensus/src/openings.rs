@@ -75,7 +75,7 @@ impl Openings {
                 let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
                 // Twice as many each time, so that a correct one is soon among them.
                 let firsts = signers.regions.iter().flat_map(|region| region.members.iter().take(1 << attempt.min(10)));
-                outbox.send(firsts.copied(), Message::OpeningVote(Vote { statement, share }));
+                outbox.send(firsts.copied(), Message::OpeningVote(Vote::new(statement, share)));
             }
         }
         for &ledger in cx.ledgers() {

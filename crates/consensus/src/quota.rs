@@ -383,7 +383,8 @@ fn lacks_handover(cx: &Context, tree: &Tree) -> bool {
 }
 
 fn size_of_quorum(quorum: &Quorum) -> u64 {
-    QUORUM_BYTES + borsh::object_length(&quorum.enclosed).unwrap_or(0) as u64
+    let parts: usize = quorum.parts.iter().map(|part| borsh::object_length(part).unwrap_or(0)).sum();
+    QUORUM_BYTES + (parts + borsh::object_length(&quorum.enclosed).unwrap_or(0)) as u64
 }
 
 #[cfg(test)]

@@ -232,12 +232,7 @@ impl World {
         let shares: Vec<_> = members.iter().map(|member| secret(member).share(scheme, &digest)).collect();
         let mut signers = Signers::none(committee.members().len());
         members.iter().for_each(|&member| signers.insert(member));
-        Quorum {
-            statement,
-            signers,
-            signature: scheme.aggregate(shares.iter()).expect("a quorum has members"),
-            enclosed: Vec::new(),
-        }
+        Quorum::new(statement, signers, scheme.aggregate(shares.iter()).expect("a quorum has members"))
     }
 
     pub fn timeout_certificate(&self, ballot: &Ballot) -> Quorum {

@@ -295,8 +295,7 @@ mod tests {
         let results = Results { outcomes: Hash::ZERO, outcome_count: 0, channels: Hash::ZERO, handovers: Vec::new() };
         let ballot = Ballot { term: 0, round: 0, sets: Vec::new() };
         let statement = Statement { kind: Kind::TwoA, ballot, height: 1, block: Hash::ZERO };
-        let decision =
-            Quorum { statement, signers: Default::default(), signature: Aggregate([0; 48]), enclosed: Vec::new() };
+        let decision = Quorum::new(statement, Default::default(), Aggregate([0; 48]));
         let handover = Handover { set: set.into(), header: Header { draft, results }, decision };
         Step { handover: handover.into(), before: Hash::ZERO, milestone: Hash::ZERO }
     }

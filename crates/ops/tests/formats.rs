@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::*;
+use chimera_ops::{Place, *};
 use chimera_types::*;
 
 fn network() -> Arc<Network> {

@@ -196,7 +196,7 @@ impl World {
     pub fn vote_of(&self, seat: Seat, statement: Statement) -> Message {
         let digest = statement.digest(&self.network, seat.partition);
         let share = self.processes[seat.process].secret.share(Scheme::Simulated, &digest);
-        Message::Vote(Vote { statement, share }, Vec::new())
+        Message::Vote(Vote::new(statement, share), Vec::new())
     }
 
     pub fn vote_blindly(&mut self, seat: Seat, proposal: &Proposal) {

@@ -1,7 +1,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Kind, Network, PartitionId, Scheme, Vote, VoteKey};
+use crate::{Hash, Kind, Network, PartitionId, Place, Scheme, Vote, VoteKey};
 
 /// Two 1b votes by one key, in one ballot, for different blocks of the same height. No correct validator signs both.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -35,7 +35,11 @@ impl Vote {
     }
 
     fn signed_in(&self, key: &VoteKey, scheme: Scheme, domain: Hash, partition: PartitionId) -> bool {
-        let digest = self.statement.digest_in(domain, partition);
+        let place = self.place.as_ref().unwrap_or(const { &Place::ALONE });
+        if !place.is_well_formed() {
+            return false;
+        }
+        let digest = place.digest(&self.statement, domain, partition);
         let decoded = scheme.decode(key).zip(scheme.aggregate([&self.share].into_iter()));
         decoded.is_some_and(|(key, signature)| scheme.verify(&[&key], &digest, &signature))
     }

@@ -51,7 +51,7 @@ impl Handover {
 
     /// A validator takes its own ledger's opening from its base chain, before it can prove it to anybody.
     pub fn is_unsigned_opening(&self) -> bool {
-        self.is_opening() && self.decision.signers.is_empty()
+        self.is_opening() && self.decision.signers.is_empty() && self.decision.parts.is_empty()
     }
 }
 

@@ -120,11 +120,18 @@ impl Secret {
 }
 
 /// A vote key ready for arithmetic.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum DecodedKey {
     Bls(Arc<bls::PublicKey>),
     #[cfg(feature = "testing")]
     Simulated(VoteKey),
+}
+
+/// That exactly these keys have signed the digest.
+pub(crate) struct Claim<'a> {
+    pub keys: Vec<&'a DecodedKey>,
+    pub digest: Hash,
+    pub signature: Aggregate,
 }
 
 impl Scheme {
@@ -189,23 +196,63 @@ impl Scheme {
     }
 
     pub(crate) fn verify(self, keys: &[&DecodedKey], digest: &Hash, signature: &Aggregate) -> bool {
+        self.verify_all(&[Claim { keys: keys.to_vec(), digest: *digest, signature: *signature }])
+    }
+
+    /// Whether each of the claims is true.
+    pub(crate) fn verify_all(self, claims: &[Claim]) -> bool {
         match self {
-            Scheme::Bls => {
-                let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
-                let key = bls::AggregatePublicKey::aggregate(&points, false).map(|sum| sum.to_public_key());
-                key.is_ok_and(|key| is_signature_of(&key, digest, signature))
-            }
+            Scheme::Bls => are_true(claims).is_some(),
             #[cfg(feature = "testing")]
-            Scheme::Simulated => simulated::verify(keys, digest, signature),
+            Scheme::Simulated => claims.iter().all(|it| simulated::verify(&it.keys, &it.digest, &it.signature)),
         }
     }
 }
 
-/// A decision that one partition has verified comes to another of the same process again, as the proof of an import.
-fn is_signature_of(key: &bls::PublicKey, digest: &Hash, signature: &Aggregate) -> bool {
+/// A claim as points.
+struct Equation {
+    key: bls::PublicKey,
+    digest: Hash,
+    signature: bls::Signature,
+}
+
+fn are_true(claims: &[Claim]) -> Option<()> {
+    // A signature that one partition has verified comes to another of the process again: on a list, or with an import.
     static GOOD: Memo<Hash, ()> = Memo::new();
-    let check = || pairs_up(key, digest, &bls::Signature::sig_validate(&signature.0, true).ok()?).then_some(());
-    GOOD.get_or(Hash::of("chimera/4/verified", &(key.compress(), digest, signature)), check).is_some()
+    let (mut names, mut open) = (Vec::new(), Vec::new());
+    for &Claim { ref keys, digest, signature } in claims {
+        let points: Vec<_> = keys.iter().filter_map(|key| key.point()).collect();
+        let key = bls::AggregatePublicKey::aggregate(&points, false).ok()?.to_public_key();
+        let name = Hash::of("chimera/4/verified", &(key.compress(), digest, signature));
+        if GOOD.get(&name).is_none() {
+            names.push(name);
+            open.push(Equation { key, digest, signature: bls::Signature::sig_validate(&signature.0, true).ok()? });
+        }
+    }
+    let holds = match &open[..] {
+        [] => true,
+        [Equation { key, digest, signature }] => pairs_up(key, digest, signature),
+        several => all_pair_up(several, Hash::of("chimera/6/weights", &names)),
+    };
+    holds.then(|| names.into_iter().for_each(|name| GOOD.insert(name, ())))
+}
+
+/// Checks a weighted sum of the equations, since in a plain one two false signatures can cancel. `seed` follows from all
+/// of them, so a forger can't choose any to suit the weights. It can try seeds at leisure, so they have 128 bits.
+fn all_pair_up(equations: &[Equation], seed: Hash) -> bool {
+    const WEIGHT_BITS: usize = 128;
+    let mut product = blst::Pairing::new(true, VOTE_TAG);
+    for (index, Equation { key, digest, signature }) in equations.iter().enumerate() {
+        let (key, signature): (&blst::blst_p2_affine, &blst::blst_p1_affine) = (key.into(), signature.into());
+        let weight = Hash::of("chimera/6/weight", &(seed, index as u64));
+        // This fails if the key is the point at infinity.
+        if product.mul_n_aggregate(key, false, signature, false, &weight.0, WEIGHT_BITS, &digest.0, &[]) != BLST_SUCCESS
+        {
+            return false;
+        }
+    }
+    product.commit();
+    product.finalverify(None)
 }
 
 /// Whether e(H(digest), key) · e(signature, -generator) is one. The library's own check runs a Miller loop for each

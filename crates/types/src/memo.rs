@@ -15,17 +15,19 @@ impl<K: Ord, V: Clone> Memo<K, V> {
 
     /// Failures aren't kept, since anybody can cause any number. No thread waits while another computes.
     pub fn get_or(&self, key: K, compute: impl FnOnce() -> Option<V>) -> Option<V> {
-        let lock = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(known) = lock().iter().find_map(|generation| generation.get(&key)) {
-            return Some(known.clone());
-        }
-        let value = compute()?;
-        let [newer, older] = &mut *lock();
+        self.get(&key).or_else(|| compute().inspect(|value| self.insert(key, value.clone())))
+    }
+
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).iter().find_map(|generation| generation.get(key)).cloned()
+    }
+
+    pub fn insert(&self, key: K, value: V) {
+        let [newer, older] = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if newer.len() >= GENERATION_MAX {
             *older = std::mem::take(newer);
         }
-        newer.insert(key, value.clone());
-        Some(value)
+        newer.insert(key, value);
     }
 }
 

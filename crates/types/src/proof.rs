@@ -20,6 +20,8 @@ pub enum ProofError {
     NoQuorum,
     #[error("the aggregate signature is wrong for this network, partition, block and signers")]
     BadSignature,
+    #[error("a quorum's parts are not of its ballot's ledgers, each once and in order, or a path fits no list")]
+    BadParts,
     #[error("the handover is not decided by the set before it")]
     BadHandover,
     #[error("the directory is not this network's, or lacks an approval")]
@@ -51,7 +53,7 @@ pub struct Proven {
 }
 
 impl Proof {
-    /// Verifies every part of the proof, at a pairing for each quorum.
+    /// Verifies every part of the proof, at about a pairing for each signature.
     pub fn verify(&self, sets: &Sets) -> Result<Proven, ProofError> {
         if self.descendants.len() > PROOF_HEADERS_MAX
             || !(1..=PROOF_QUORUMS_MAX).contains(&self.quorums.len())

@@ -306,11 +306,10 @@ impl Sets {
         let known = self.lineages.clone().unwrap_or_default().get(&self.network, set.id);
         let due = Handover::opening(self.partition, known.ok_or(ProofError::UnknownSet(set.id))?);
         let voters = Committee::new(self.network.scheme(), vec![due.set.clone()]);
-        let digest = decision.statement.digest(&self.network, self.partition);
         let is_sound = (&due.set, &due.header, &due.decision.statement) == (set, header, &decision.statement)
             && decision.enclosed.is_empty()
-            && !voters.quorate(decision.signers.iter()).is_empty()
-            && voters.signed(&decision.signers, &digest, &decision.signature);
+            && !voters.quorate_in(decision).is_empty()
+            && self.are_signed(&voters, decision);
         if is_sound { Ok(due.set) } else { Err(ProofError::BadHandover) }
     }
 
@@ -460,10 +459,12 @@ impl Sets {
         if well_formed && !ballot.sets.iter().any(|id| id.is_unknown()) { Ok(()) } else { Err(ProofError::BadBallot) }
     }
 
-    /// The committee that a quorum's signers are places in.
+    /// The committee that a quorum is read with.
     pub fn signatories(&self, quorum: &Quorum) -> Result<Arc<Committee>, ProofError> {
         let ballot = &quorum.statement.ballot;
-        if quorum.enclosed.is_empty() {
+        if !quorum.is_well_formed() {
+            return Err(ProofError::BadParts);
+        } else if quorum.enclosed.is_empty() {
             return self.voters_on(&quorum.statement);
         }
         self.check_shape(ballot)?;
@@ -482,6 +483,7 @@ impl Sets {
         let lacks = |id: &&SetId| {
             ids.len() > 1
                 && (self.partition.is_opened() || !self.first_ids().contains(id))
+                && quorum.needs_keys_of(id.ledger)
                 && disputed(**id)
                 && quorum.enclosed_set(**id).is_none()
         };
@@ -506,30 +508,36 @@ impl Sets {
 
     /// The ledgers whose quorum the signers are, without checking the signature.
     pub fn weigh(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
-        self.weigh_among(&*self.signatories(quorum)?, quorum)
+        self.weigh_with_voters(quorum).map(|(_, ledgers)| ledgers)
     }
 
-    fn weigh_among(&self, voters: &Committee, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
-        let statement = &quorum.statement;
+    pub(crate) fn weigh_with_voters(&self, quorum: &Quorum) -> Result<(Arc<Committee>, Vec<LedgerId>), ProofError> {
+        let (voters, statement) = (self.signatories(quorum)?, &quorum.statement);
         if quorum.signers.0.len() > voters.members().len().div_ceil(8) {
             return Err(ProofError::BadSignature);
         }
-        let mut ledgers = voters.quorate(quorum.signers.iter());
+        let mut ledgers = voters.quorate_in(quorum);
         ledgers.retain(|&ledger| self.foreign(quorum).all(|set| set.id.ledger != ledger));
         if statement.kind != Kind::Timeout {
             let serving = |id: &&SetId| self.served_at(**id, statement.height);
             ledgers.retain(|&ledger| statement.ballot.sets.iter().filter(serving).any(|id| id.ledger == ledger));
         }
-        if ledgers.is_empty() { Err(ProofError::NoQuorum) } else { Ok(ledgers) }
+        if ledgers.is_empty() { Err(ProofError::NoQuorum) } else { Ok((voters, ledgers)) }
     }
 
-    /// Checks the signature, and returns the ledgers whose quorum the signers are. There is at least one.
+    /// Checks the signatures, and returns the ledgers whose quorum the signers are. There is at least one.
     pub fn verify(&self, quorum: &Quorum) -> Result<Vec<LedgerId>, ProofError> {
-        let voters = self.signatories(quorum)?;
-        let ledgers = self.weigh_among(&voters, quorum)?;
-        let digest = quorum.statement.digest(&self.network, self.partition);
-        let signed = voters.signed(&quorum.signers, &digest, &quorum.signature)
-            && self.foreign(quorum).all(|set| self.has_sound_cards(set));
+        let (voters, ledgers) = self.weigh_with_voters(quorum)?;
+        let signed = self.are_signed(&voters, quorum) && self.encloses_sound_cards(quorum);
         if signed { Ok(ledgers) } else { Err(ProofError::BadSignature) }
+    }
+
+    /// [`Committee::has_signed`] in this partition.
+    pub fn are_signed(&self, voters: &Committee, votes: &Quorum) -> bool {
+        voters.has_signed(votes, self.network.domain(self.partition), self.partition)
+    }
+
+    pub(crate) fn encloses_sound_cards(&self, quorum: &Quorum) -> bool {
+        self.foreign(quorum).all(|set| self.has_sound_cards(set))
     }
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, Epoch, Hash, Height, LedgerId, Network, PartitionId, SetId, Share, ValidatorSet};
+use crate::{Aggregate, Epoch, Hash, Height, LedgerId, Network, PartitionId, Place, SetId, Share, ValidatorSet};
 
 /// Round 0 of a term is joint. Later rounds are solo, and each ledger has its own.
 #[derive(
@@ -81,11 +81,26 @@ impl Statement {
 }
 
 /// One validator's signed statement. The connection that it arrives on says whose it is.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vote {
     pub statement: Statement,
     pub share: Share,
+    /// Only if the share is on a list of several votes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<Place>,
+}
+
+impl Vote {
+    /// A vote that was signed by itself.
+    pub fn new(statement: Statement, share: Share) -> Vote {
+        Vote { statement, share, place: None }
+    }
+
+    /// One of the votes that a share on a list stands for.
+    pub fn listed(statement: Statement, share: Share, place: Place) -> Vote {
+        Vote { statement, share, place: Some(place).filter(|place| !place.path.is_empty()) }
+    }
 }
 
 /// A bitmap over the members of a [`crate::Committee`], lowest bit first.
@@ -109,27 +124,63 @@ impl Signers {
         self.0.iter().all(|&byte| byte == 0)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
         (0..self.0.len() * 8).filter(|&member| self.contains(member))
     }
 }
 
-/// Many validators' signatures on one statement, as one.
+/// The signatures of one ledger's validators on a list that has the quorum's statement, as one.
+///
+/// It counts only for that ledger's set in the ballot, whatever other sets its signers are in.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Part {
+    pub ledger: LedgerId,
+    pub place: Place,
+    /// Over the committee of that set alone.
+    pub signers: Signers,
+    pub signature: Aggregate,
+}
+
+/// Many validators' votes on one statement: as one signature on the statement itself, or in parts.
+///
+/// One in parts has no `signers`, so ask a [`crate::Committee`] who has signed it and what they weigh.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Quorum {
     pub statement: Statement,
     pub signers: Signers,
     pub signature: Aggregate,
+    /// At most one for each of the ballot's ledgers, in their order.
+    pub parts: Vec<Part>,
     /// Sets of the ballot as the sender knows them, in case their ledger has signed two under one number. They aren't
     /// signed. One that differs from the verifier's own only says whose keys are in the signature, and weighs nothing.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub enclosed: Vec<Arc<ValidatorSet>>,
 }
 
 impl Quorum {
     pub fn new(statement: Statement, signers: Signers, signature: Aggregate) -> Quorum {
-        Quorum { statement, signers, signature, enclosed: Vec::new() }
+        Quorum { statement, signers, signature, parts: Vec::new(), enclosed: Vec::new() }
+    }
+
+    pub fn of_parts(statement: Statement, parts: Vec<Part>) -> Quorum {
+        Quorum { parts, ..Quorum::new(statement, Signers::default(), Aggregate([0; _])) }
+    }
+
+    /// Whether its parts, if it has any, are in place of a signature of its own, and fit its ballot.
+    pub fn is_well_formed(&self) -> bool {
+        let mut ledgers = self.statement.ballot.ledgers();
+        let fits = |part: &Part| part.place.is_well_formed() && ledgers.any(|ledger| ledger == part.ledger);
+        self.parts.is_empty()
+            || (self.signers.0.is_empty() && self.signature.0 == [0; _] && self.parts.iter().all(fits))
+    }
+
+    /// Whether any of its signatures is read with the keys of this one of the ballot's ledgers.
+    pub fn needs_keys_of(&self, ledger: LedgerId) -> bool {
+        self.parts.is_empty() || self.parts.iter().any(|part| part.ledger == ledger)
     }
 
     pub fn enclosed_set(&self, id: SetId) -> Option<&Arc<ValidatorSet>> {

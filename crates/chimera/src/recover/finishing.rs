@@ -42,6 +42,7 @@ fn add_up(
     for (seat, card) in committee.members().iter().map(|member| &member.card).enumerate() {
         let Some(own @ (header, vote)) = vote_of(&card.identity) else { continue };
         let is_sound = votes.first().is_none_or(|(first, other)| first == header && other.statement == vote.statement)
+            && vote.place.is_none()
             && vote.signed_by(&card.vote_key, network, partition);
         ensure!(is_sound, "the signature of {} is wrong, or differs from the first", card.name);
         votes.push(own);

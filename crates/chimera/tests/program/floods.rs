@@ -101,12 +101,7 @@ fn false_decision(network: &Network, block: Hash, signature: Aggregate) -> Quoru
     let ballot = Ballot { term: 1_000, round: 0, sets: committee.sets().iter().map(|set| set.id).collect() };
     let mut signers = Signers::none(committee.members().len());
     (0..committee.members().len()).for_each(|member| signers.insert(member));
-    Quorum {
-        statement: Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block },
-        signers,
-        signature,
-        enclosed: Vec::new(),
-    }
+    Quorum::new(Statement { kind: Kind::TwoA, ballot, height: 1 << 40, block }, signers, signature)
 }
 
 fn false_handover(network: &Network, signature: Aggregate) -> Arc<Handover> {

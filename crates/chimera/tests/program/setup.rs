@@ -204,7 +204,7 @@ fn evidence_of_double_signing_is_verified_offline() {
     let vote = |(height, block)| {
         let ballot = Ballot { term: 1, round: 0, sets: vec![network.ledger(0).set.id] };
         let statement = Statement { kind: Kind::OneB, ballot, height, block: Hash([block; 32]) };
-        Vote { share: secret.share(Scheme::Bls, &statement.digest(&network, PartitionId::listed(0))), statement }
+        Vote::new(statement.clone(), secret.share(Scheme::Bls, &statement.digest(&network, PartitionId::listed(0))))
     };
     let verify = |partition, votes: [(u64, u8); 2]| {
         let evidence = Evidence { partition, offender: secret.vote_key(), votes: votes.map(vote) };

@@ -133,7 +133,7 @@ impl Forge {
                 shares.push(secret.share(Scheme::Bls, &statement.digest(&self.network, partition)));
             }
         }
-        Quorum { statement, signers, signature: Scheme::Bls.aggregate(shares.iter()).unwrap(), enclosed }
+        Quorum { enclosed, ..Quorum::new(statement, signers, Scheme::Bls.aggregate(shares.iter()).unwrap()) }
     }
 
     pub fn quorum(&self, kind: Kind, header: &Header, voters: &[usize]) -> Quorum {

@@ -103,7 +103,8 @@ impl Signed {
         let statement = Statement { kind: Kind::Timeout, ballot: ballot.clone(), height: 0, block: Hash::ZERO };
         let network = &cx.config.network;
         let sign = || cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
-        Vote { share: *self.0.entry(ballot).or_insert_with(sign), statement }
+        let share = *self.0.entry(ballot).or_insert_with(sign);
+        Vote::new(statement, share)
     }
 }
 

@@ -48,11 +48,8 @@ impl<'a> Claim<'a> {
 /// Whether a quorum names this key, for a vote that the log lacks.
 pub(crate) fn has_unlogged_vote(cx: &Context, voter: &Voter, quorum: &Quorum) -> bool {
     let has_own_key = |voters: Arc<Committee>| {
-        let members = voters.members();
         // A partner's set can give this identity another vote key.
-        let mut seats = (voters.index_of(&cx.me).unwrap_or(members.len())..members.len())
-            .take_while(|&seat| members[seat].card.identity == cx.me);
-        seats.any(|seat| quorum.signers.contains(seat) && members[seat].card.vote_key == cx.config.secret.vote_key())
+        voters.signers_of(quorum).any(|it| it.card.identity == cx.me && it.card.vote_key == cx.config.secret.vote_key())
     };
     !unlogged(cx, voter, &quorum.statement).is_empty() && cx.sets().signatories(quorum).is_ok_and(has_own_key)
 }

@@ -11,8 +11,7 @@ pub(crate) struct Signed(Quorum);
 impl Signed {
     /// `voters` are those of the statement's ballot. This costs a pairing.
     pub fn check(sets: &Sets, voters: &Committee, votes: Quorum) -> Option<Signed> {
-        let digest = votes.statement.digest(sets.network(), sets.partition());
-        (votes.enclosed.is_empty() && voters.signed(&votes.signers, &digest, &votes.signature)).then_some(Signed(votes))
+        (votes.enclosed.is_empty() && sets.are_signed(voters, &votes)).then_some(Signed(votes))
     }
 
     pub fn votes(&self) -> &Quorum {
@@ -78,12 +77,17 @@ impl Verified {
 pub(crate) struct Authenticated(Quorum);
 
 impl Authenticated {
-    /// `mac` must be the sum of the signers' codes for this replica. `keys` are its keys with each of the ballot's voters.
-    pub fn check(sets: &Sets, keys: &[Option<MacKeys>], polka: &Quorum, mac: Mac) -> Option<Authenticated> {
-        let digest = polka.statement.digest(sets.network(), sets.partition());
-        let add = |sum: Mac, seat: usize| Some(sum ^ keys.get(seat)?.as_ref()?.expect(&digest));
-        Authenticated::counted(sets, polka.clone())
-            .filter(|_| polka.signers.iter().try_fold(Mac::default(), add) == Some(mac))
+    /// `macs` must have, for each of the polka's signatures, the sum of its signers' codes for this replica. In one sum of all
+    /// parts, the codes of a signer of two would cancel. `keys` are this replica's with each of the ballot's voters.
+    pub fn check(sets: &Sets, keys: &[Option<MacKeys>], polka: &Quorum, macs: &[Mac]) -> Option<Authenticated> {
+        let counted = Authenticated::counted(sets, polka.clone())?;
+        let sums =
+            sets.signatories(polka).ok()?.sums(polka, sets.network().domain(sets.partition()), sets.partition())?;
+        let expected = sums.iter().map(|sum| {
+            let add = |mac: Mac, &seat: &usize| Some(mac ^ keys.get(seat)?.as_ref()?.expect(&sum.digest));
+            sum.seats.iter().try_fold(Mac::default(), add)
+        });
+        expected.eq(macs.iter().copied().map(Some)).then_some(counted)
     }
 
     /// Each signer's vote came to this replica over the signer's own connection, in this life or a logged one.
@@ -99,7 +103,8 @@ impl Authenticated {
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Hash, Kind, Scheme};
+    use chimera_types::testing::listed_by;
+    use chimera_types::{Hash, Kind, Part, Scheme};
 
     use super::*;
     use crate::testing::{A, B, context, joint_ballot, quorum, secret};
@@ -125,8 +130,28 @@ mod tests {
         let passes = |named: u8, coding: u8| {
             let codes = (0..coding).map(|voter| keys(secret(voter), cx.me).unwrap().make(&digest));
             let polka = Quorum { signature: votes(0..1).signature, ..votes(0..named) };
-            Authenticated::check(cx.sets(), &own, &polka, codes.fold(Mac::default(), |sum, code| sum ^ code)).is_some()
+            Authenticated::check(cx.sets(), &own, &polka, &[codes.fold(Mac::default(), |sum, code| sum ^ code)])
+                .is_some()
         };
         assert_eq!([passes(8, 8), passes(8, 7), passes(6, 6)], [true, false, false]);
+    }
+
+    #[test]
+    fn each_part_of_a_polka_needs_its_own_signers_codes() {
+        let (cx, statement) = (context(0), votes(0..1).statement);
+        let (sets, partition) = (cx.sets(), cx.config.partition);
+        let keys = |own, peer| MacKeys::new(Scheme::Simulated, own, &peer);
+        let own: Vec<_> = cx.members.everyone().members().map(|peer| keys(secret(0), peer)).collect();
+        let polka = listed_by(sets, statement.clone(), 3, (0..8).map(secret));
+        let sum = |part: &Part| {
+            let digest = part.place.digest(&statement, sets.network().domain(partition), partition);
+            let voters = (0..8).map(secret).filter(|it| sets.latest(part.ledger).weight_of(&it.identity()) > 0);
+            voters.fold(Mac::default(), |sum, voter| sum ^ keys(voter, cx.me).unwrap().make(&digest))
+        };
+        let ([a, b], none) = ([0, 1].map(|at| sum(&polka.parts[at])), Mac::default());
+        let passes = |polka, macs: &[Mac]| Authenticated::check(sets, &own, polka, macs).is_some();
+        assert!(passes(&polka, &[a, b]));
+        assert!(![&[none][..], &[a], &[a ^ b], &[a, none], &[b, a]].iter().any(|macs| passes(&polka, macs)));
+        assert!(!passes(&Quorum::of_parts(statement.clone(), polka.parts[..1].to_vec()), &[a]));
     }
 }

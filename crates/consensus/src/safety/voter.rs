@@ -246,7 +246,7 @@ pub(crate) fn may_follow(refusal: VoteRefusal) -> bool {
 }
 
 pub(crate) fn is_over_a_third(cx: &Context, votes: &Quorum, ledgers: &[LedgerId]) -> bool {
-    let vouched = cx.members.placement(&votes.statement.ballot).committee.vouched(votes.signers.iter());
+    let vouched = cx.members.placement(&votes.statement.ballot).committee.vouched_in(votes);
     ledgers.iter().all(|ledger| vouched.contains(ledger))
 }
 

@@ -149,15 +149,13 @@ impl<D: Disk> Learner<'_, D> {
         let (cx, statement, sets) = (self.cx, &votes.statement, self.cx.sets());
         let plain = statement.kind == Kind::Timeout && statement.ballot.sets.len() == 1 && votes.enclosed.is_empty();
         let voters = sets.signatories(&votes).ok().filter(|_| plain)?;
-        let is_quorum = !voters.quorate(votes.signers.iter()).is_empty();
+        let is_quorum = !voters.quorate_in(&votes).is_empty();
         let shunned = statement.ballot.is_joint()
             && self.quota.shuns(cx, &Ballot { sets: sets.latest_ids(), ..statement.ballot });
         let following = self.pacemaker.would_follow(cx, &statement.ballot, is_quorum);
-        if !following.is_empty() && !shunned && !voters.vouched(votes.signers.iter()).is_empty() {
+        if !following.is_empty() && !shunned && !voters.vouched_in(&votes).is_empty() {
             if !following.iter().all(|&ledger| self.pacemaker.has_proof(cx, ledger, &statement.ballot)) {
-                let digest = statement.digest(sets.network(), sets.partition());
-                self.penalties
-                    .check(cx, from, || voters.signed(&votes.signers, &digest, &votes.signature).then_some(()))?;
+                self.penalties.check(cx, from, || sets.are_signed(&voters, &votes).then_some(()))?;
                 following.iter().for_each(|&l| self.pacemaker.on_proof(cx, self.detector, l, &statement.ballot));
             }
             for ledger in following {

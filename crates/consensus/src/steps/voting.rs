@@ -116,10 +116,11 @@ impl<D: Disk> Voting<'_, D> {
 
     pub fn on_partial_polka(&mut self, from: Identity, votes: Quorum) {
         let (cx, ballot) = (self.cx, &votes.statement.ballot);
-        let is_plain = |voters: usize| votes.enclosed.is_empty() && votes.signers.0.len() == voters.div_ceil(8);
+        let (partition, domain) = (cx.config.partition, cx.config.network.domain(cx.config.partition));
         if self.pacemaker.is_current(cx, ballot)
             && from == cx.members.leader(ballot)
-            && is_plain(cx.members.placement(ballot).committee.members().len())
+            && votes.enclosed.is_empty()
+            && cx.members.placement(ballot).committee.sums(&votes, domain, partition).is_some()
         {
             self.voter.on_partial_polka(votes);
         }
@@ -198,7 +199,7 @@ impl<D: Disk> Voting<'_, D> {
 pub(crate) fn sign(cx: &Context, vote: Cast) -> Vote {
     let (network, statement) = (&cx.config.network, vote.into_statement());
     let share = cx.config.secret.share(network.scheme(), &statement.digest(network, cx.config.partition));
-    Vote { statement, share }
+    Vote::new(statement, share)
 }
 
 #[cfg(test)]

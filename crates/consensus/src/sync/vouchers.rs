@@ -61,7 +61,7 @@ impl Vouchers {
             return true;
         }
         let Ok(voters) = cx.sets().signatories(quorum) else { return false };
-        let signers = quorum.signers.iter().filter_map(|at| voters.members().get(at)).map(|own| own.card.identity);
+        let signers = voters.signers_of(quorum).map(|own| own.card.identity);
         let offerers = self.offers.iter().filter(|(_, hash)| **hash == quorum.statement.block).map(|(peer, _)| *peer);
         let all = BTreeSet::from_iter(signers.chain(offerers));
         let vouches = |set: &ValidatorSet| set.has_correct_among(all.iter().copied());

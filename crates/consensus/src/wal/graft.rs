@@ -83,7 +83,7 @@ impl Outline {
         is_dropped: impl Fn(&Header) -> bool,
     ) -> Option<(&Arc<Manifest>, &Quorum)> {
         let is_certified = |quorum: &Quorum| {
-            let signatories = sets.signatories(quorum).map(|voters| voters.quorate(quorum.signers.iter()));
+            let signatories = sets.signatories(quorum).map(|voters| voters.quorate_in(quorum));
             signatories.is_ok_and(|ledgers| ledgers == sets.ledgers()) && sets.verify(quorum).is_ok()
         };
         self.survey.certified().rfind(|(manifest, quorum)| {

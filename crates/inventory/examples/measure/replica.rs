@@ -193,10 +193,6 @@ impl Replica {
         let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
         let share = secret().share(Scheme::Bls, &statement.digest(&self.network, self.partition));
         let signature = Scheme::Bls.aggregate([&share].into_iter()).unwrap();
-        Proof {
-            header,
-            descendants: vec![],
-            quorums: vec![Quorum { statement, signers: Signers(vec![1]), signature, enclosed: Vec::new() }],
-        }
+        Proof { header, descendants: vec![], quorums: vec![Quorum::new(statement, Signers(vec![1]), signature)] }
     }
 }

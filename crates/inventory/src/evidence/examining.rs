@@ -227,7 +227,7 @@ impl Examiner<'_> {
             return Ok(());
         }
         let voters = sets.signatories(quorum).or(Err(Flaw::Forged))?;
-        let signers = quorum.signers.iter().filter_map(|seat| Some(&voters.members().get(seat)?.card));
+        let signers = voters.signers_of(quorum).map(|member| &member.card);
         let remains = |card: &&Card| {
             present
                 .validators

@@ -91,8 +91,8 @@ impl Known {
         let digest = Hash::of("chimera/4/import", &(source, domain, set.id, quorum));
         if !self.verdicts.contains_key(&digest) {
             let voters = self.voters(scheme, import, cards)?;
-            let is_right = voters.quorate(quorum.signers.iter()).contains(&set.id.ledger)
-                && voters.signed(&quorum.signers, &quorum.statement.digest_in(*domain, *source), &quorum.signature);
+            let is_right =
+                voters.quorate_in(quorum).contains(&set.id.ledger) && voters.has_signed(quorum, *domain, *source);
             if self.verdicts.len() >= VERDICTS_KEPT {
                 self.verdicts.clear();
             }

@@ -68,7 +68,8 @@ pub struct Unchecked {
 
 impl Unchecked {
     pub fn cites_partners(&self) -> bool {
-        self.quorum.statement.ballot.sets.len() > 1
+        let is_cited = |ledger| ledger != self.set.id.ledger && self.quorum.needs_keys_of(ledger);
+        self.quorum.statement.ballot.ledgers().any(is_cited)
     }
 }
 
@@ -122,7 +123,8 @@ impl Import {
             _ => 1,
         };
         let items: usize = self.transfers.iter().flatten().map(weight).sum();
-        let work = PAIRING_WORK * self.proof.quorums.len() as u64 + ITEM_WORK * items as u64;
+        let signatures: usize = self.proof.quorums.iter().map(|quorum| quorum.parts.len().max(1)).sum();
+        let work = PAIRING_WORK * signatures as u64 + ITEM_WORK * items as u64;
         // An enclosed set may need a pairing for each card, so such an import has a block to itself.
         let plain = self.proof.quorums.iter().all(|quorum| quorum.enclosed.is_empty());
         if plain { work } else { work.max(BLOCK_WORK_MAX) }

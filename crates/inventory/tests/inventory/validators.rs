@@ -100,7 +100,7 @@ fn evidence_from(network: &Network, partition: PartitionId, signer: u8) -> Arc<E
     let vote = |block| {
         let ballot = Ballot { term: 1, round: 0, sets: vec![SetId { ledger: AIR, epoch: 0 }] };
         let statement = Statement { kind: Kind::OneB, ballot, height: 4, block: Hash([block; 32]) };
-        Vote { share: secret(signer).share(Scheme::Simulated, &statement.digest(network, partition)), statement }
+        Vote::new(statement.clone(), secret(signer).share(Scheme::Simulated, &statement.digest(network, partition)))
     };
     Arc::new(Evidence { partition, offender: secret(1).vote_key(), votes: [1, 2].map(vote) })
 }

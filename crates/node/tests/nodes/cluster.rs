@@ -175,7 +175,7 @@ fn double_signing_in_a_shared_partition_removes_the_offender_everywhere() {
     for block in [Hash([1; 32]), Hash([2; 32])] {
         let statement = Statement { kind: Kind::OneB, ballot: ballot.clone(), height: status.committed + 5, block };
         let share = secret(offender).share(Scheme::Bls, &statement.digest(&cluster.network, BOTH));
-        twin.send(leader.identity, encode(&Message::Vote(Vote { statement, share }, Vec::new())).into());
+        twin.send(leader.identity, encode(&Message::Vote(Vote::new(statement, share), Vec::new())).into());
     }
     let offender = secret(offender).identity();
     for (partition, ledger) in [(HOTEL, 0), (RAIL, 1), (BOTH, 0), (BOTH, 1)] {

@@ -53,7 +53,11 @@ fn false_handover(network: &Network, channels: Hash) -> Arc<Handover> {
     }
     let signature = Scheme::Bls.aggregate([&secret(UNKNOWN_PEER).share(Scheme::Bls, &digest)].into_iter()).unwrap();
     assert!(committee.signed(&signers, &digest, &signature));
-    Arc::new(Handover { set, header, decision: Quorum { statement, signers, signature, enclosed: vec![enclosed] } })
+    Arc::new(Handover {
+        set,
+        header,
+        decision: Quorum { enclosed: vec![enclosed], ..Quorum::new(statement, signers, signature) },
+    })
 }
 
 /// That handover, as the news which the first ledger's base chain needs of the shared partition.

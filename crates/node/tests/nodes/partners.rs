@@ -18,7 +18,7 @@ fn sign_twice(cluster: &Cluster, has_effect: impl Fn() -> bool) {
     let vote = |block| {
         let ballot = Ballot { term: 0, round: 0, sets: vec![SetId { ledger: 0, epoch: 0 }] };
         let statement = Statement { kind: Kind::OneB, ballot, height: 1, block: Hash([block; 32]) };
-        Vote { share: secret(1).share(network.scheme(), &statement.digest(&network, HOTEL)), statement }
+        Vote::new(statement.clone(), secret(1).share(network.scheme(), &statement.digest(&network, HOTEL)))
     };
     let frames = [1, 2].map(|block| encode(&Message::Vote(vote(block), Vec::new())));
     eventually("the votes' effect", || {
