@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -194,6 +195,15 @@ def anonymous_gib(pid: int) -> float:
     except OSError:
         return 0
     return sum(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) / 2**20
+
+
+def network_csv(chimera: Path, name: str, seed: str) -> str:
+    """A network of `reference/`, that of a file, or for LEDGERSxVALIDATORS a generated one."""
+    if size := re.fullmatch(r"(\d+)x(\d+)", name):
+        flags = ["--ledgers", size[1], "--validators", size[2], "--seed", seed]
+        return subprocess.check_output([chimera, "localnet", "generate", *flags], text=True)
+    reference = Path(__file__).parent.parent / "reference" / f"{name}.csv"
+    return (reference if reference.exists() else Path(name)).read_text(encoding="utf-8-sig")
 
 
 @contextmanager

@@ -33,6 +33,19 @@ fn a_missed_operation_is_an_infinite_wait() {
 }
 
 #[test]
+fn the_slowest_are_the_bookings_above_the_p99_and_the_missed_ones() {
+    let (mut both, mut reads) = (run("oslo", 1..=900, 3), Tally::default());
+    both.add(&run("lima", 901..=997, 0));
+    reads.committed.record(Duration::from_secs(9));
+    both.record(Class::Other, "cancel", "oslo", &reads);
+    let slowest = json!(Report::new(both).slowest);
+    assert_eq!((&slowest["by_region"], &slowest["by_tag"]), (&json!({"lima": 7, "oslo": 3}), &json!({"tag": 10})));
+
+    let overloaded = json!(Report::new(run("oslo", 1..=900, 100)).slowest);
+    assert_eq!((&overloaded["above_ms"], &overloaded["by_tag"]["tag"]), (&Value::Null, &json!(100)));
+}
+
+#[test]
 fn a_backlog_lowers_the_committed_rate() {
     let report = Report::new(Measurements { last_answer_s: 21.0, ..run("oslo", 1..=1_000, 0) });
     assert_eq!((report.bookings.all.offered_per_s, report.bookings.all.committed_per_s), (100.0, 50.0));

@@ -22,9 +22,19 @@ const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// A block's proof, which is serialized once for all its outcomes.
 pub struct SharedProof {
     proof: Proof,
-    /// When this process had it.
+    /// When this process had the block, and when the proof.
+    pub ordered: Instant,
     pub known: Instant,
     json: OnceLock<Vec<u8>>,
+}
+
+/// When a write last took each step in this process.
+#[derive(Clone, Copy, Default)]
+pub struct Stamps {
+    /// It came to a batcher.
+    pub queued: Option<Instant>,
+    /// Its batch left for the leader.
+    pub sealed: Option<Instant>,
 }
 
 /// A write whose block is proven.
@@ -36,7 +46,9 @@ pub struct Certified {
     pub entry: usize,
     pub command: usize,
     pub proof: Arc<SharedProof>,
-    pub sealed: Option<Instant>,
+    pub stamps: Stamps,
+    /// It has looked for units elsewhere.
+    pub has_pulled: bool,
     /// The [`Place::cuts`] of all the partition's chains, and of its operator's own.
     pub cuts: (Cuts, Cuts),
     /// Where what it sent to other partitions has arrived.
@@ -139,8 +151,8 @@ pub struct Outbox {
 }
 
 impl SharedProof {
-    pub fn new(proof: Proof) -> Arc<SharedProof> {
-        Arc::new(SharedProof { proof, known: Instant::now(), json: OnceLock::new() })
+    pub fn new(proof: Proof, ordered: Instant) -> Arc<SharedProof> {
+        Arc::new(SharedProof { proof, ordered, known: Instant::now(), json: OnceLock::new() })
     }
 
     pub fn height(&self) -> Height {

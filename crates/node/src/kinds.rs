@@ -1,13 +1,16 @@
-//! Counts blocks and messages by kind, which tells what a booking costs the network.
+//! Counts blocks, messages, signatures and timeouts by kind, which tells what a booking costs the network.
 //!
 //! A block is counted only by its leader and a message only by its sender, so the counts of all processes add up. They
 //! have no label for the partition, since a process may have a thousand.
 
 use std::collections::BTreeMap;
 
-use chimera_consensus::{Message, Proposal};
-use chimera_types::{Ballot, Block, Entry, Height, Identity};
-use prometheus_client::metrics::counter::Counter;
+use chimera_consensus::{Message, Note, Output, Proposal};
+use chimera_types::{Ballot, Block, Effort, Entry, Height, Identity};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
@@ -17,16 +20,36 @@ type Label = (&'static str, &'static str);
 pub(crate) struct Kinds {
     blocks: Family<[Label; 2], Counter>,
     messages: Family<[Label; 1], Counter>,
+    timeouts: Family<[(&'static str, String); 1], Counter>,
 }
 
 impl Kinds {
     pub fn register(&self, registry: &mut Registry) {
         registry.register("chimera_blocks_proposed", "Blocks that this validator proposed", self.blocks.clone());
         registry.register("chimera_messages_sent", "Messages that replicas sent to peers", self.messages.clone());
+        registry.register("chimera_timeouts", "Times that a replica asked for another ballot", self.timeouts.clone());
+        registry.register_collector(Box::new(Signatures));
     }
 
     pub fn counter(&self, me: Identity, ledgers: usize) -> KindCounter {
         KindCounter { kinds: self.clone(), me, ledgers, messages: BTreeMap::new(), last_proposed: None }
+    }
+}
+
+#[derive(Debug)]
+struct Signatures;
+
+impl Collector for Signatures {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let mut family = encoder.encode_descriptor(
+            "chimera_signatures",
+            "Signatures made and checked.",
+            None,
+            MetricType::Counter,
+        )?;
+        Effort::NAMED.iter().try_for_each(|&(effort, kind)| {
+            ConstCounter::new(effort.count()).encode(family.encode_family(&[("kind", kind)])?)
+        })
     }
 }
 
@@ -49,6 +72,12 @@ impl KindCounter {
             && proposal.route.aggregators.first() == Some(&self.me)
         {
             self.proposed(proposal);
+        }
+    }
+
+    pub fn observe(&self, output: &Output) {
+        if let Output::Noted(Note::TimedOut(reason)) = output {
+            self.kinds.timeouts.get_or_create(&[("reason", reason.to_string())]).inc();
         }
     }
 

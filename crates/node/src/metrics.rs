@@ -8,6 +8,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::kinds::Kinds;
+use crate::stages::{BLOCK_STAGES, Stages};
 
 /// The label of all opened partitions together. No ledger can have this name.
 pub const OPENED_LABEL: &str = "*";
@@ -26,6 +27,7 @@ macro_rules! metrics {
     ($($name:ident: $kind:ty = $new:expr, $help:literal;)*) => {
         pub(crate) struct Metrics {
             pub kinds: Kinds,
+            pub stages: Stages,
             pub totals: Totals,
             joint: Family<Labels, Gauge>,
             ready: Family<Labels, Gauge>,
@@ -41,11 +43,13 @@ macro_rules! metrics {
         impl Metrics {
             pub fn new() -> Metrics {
                 let (kinds, joint, ready) = Default::default();
-                Metrics { kinds, totals: Totals::new(), joint, ready, $($name: Family::new_with_constructor($new),)* }
+                let (stages, totals) = (Stages::new(&BLOCK_STAGES), Totals::new());
+                Metrics { kinds, stages, totals, joint, ready, $($name: Family::new_with_constructor($new),)* }
             }
 
             pub fn register(&self, registry: &mut Registry) {
                 self.kinds.register(registry);
+                self.stages.register(registry, "chimera_block_stage_seconds", "Time that a block spends in a stage");
                 self.totals.register(registry);
                 registry.register("chimera_joint", JOINT_HELP, self.joint.clone());
                 registry.register("chimera_ready", READY_HELP, self.ready.clone());

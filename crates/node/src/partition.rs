@@ -28,6 +28,7 @@ use crate::mailbox::{Calls, Mailbox};
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
 use crate::report::{Report, routine};
+use crate::stages::{Step, Stopwatch};
 use crate::storage::{Letter, Storage};
 use crate::worker::{Links, Tools, Users};
 use crate::writes::Writes;
@@ -73,6 +74,7 @@ pub(crate) struct Partition<H: Hook> {
     /// Messages from the replica to itself.
     own_messages: Vec<Message>,
     kinds: KindCounter,
+    stopwatch: Stopwatch,
     diverged_at: Option<Height>,
     has_cleared_former: bool,
     /// By ledger, the last dropped block for which a copy of the folder was kept.
@@ -220,6 +222,7 @@ impl<H: Hook> Partition<H> {
             load: Load::new(shared.loads.clone(), id),
             own_messages: Vec::new(),
             kinds: shared.metrics.kinds.counter(shared.identity, shared.network().ledgers_of(id).len()),
+            stopwatch: Stopwatch::new(shared.metrics.stages.clone()),
             diverged_at: None,
             has_cleared_former: !launcher.mirrors(),
             kept_drops: BTreeMap::new(),
@@ -433,6 +436,7 @@ impl<H: Hook> Partition<H> {
         }
         match borsh::from_slice(frame) {
             Ok(message) => {
+                self.stopwatch.note(Step::of_input(&message));
                 if matches!(message, Message::Proposal(_)) && replica.relays() {
                     self.frames.keep(&message, frame);
                 }
@@ -461,6 +465,7 @@ impl<H: Hook> Partition<H> {
         self.show_openings(replica.sets(), changed);
         let mut news = Vec::new();
         for output in replica.outputs() {
+            self.stopwatch.note(Step::of_output(&output));
             match output {
                 Output::Send { to, message, durable: true } => self.storage.hold(replica.disk_mut(), (to, message)),
                 Output::Send { to, message, durable: false } => self.send(&mut tools.links, (to, message)),
@@ -490,6 +495,7 @@ impl<H: Hook> Partition<H> {
             if let Output::Evidence(evidence) = output {
                 self.launcher.accuse(Accusation::new(evidence.clone(), replica.app().network()));
             }
+            self.kinds.observe(output);
             self.report.observe(replica, output);
             self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));
             self.hook.output(replica, output, now);
@@ -528,6 +534,7 @@ impl<H: Hook> Partition<H> {
     fn send(&mut self, links: &mut Links, (mut to, message): Letter) {
         let is_for_me = to.extract_if(.., |peer| *peer == self.identity).count() > 0;
         self.kinds.sent(&message, to.len());
+        self.stopwatch.note(Step::of_sent(&message));
         if !to.is_empty() {
             let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
             links.send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, &self.frames.encode(&message));

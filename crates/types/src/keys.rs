@@ -10,7 +10,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use crate::memo::Memo;
 #[cfg(feature = "testing")]
 use crate::testing::signatures as simulated;
-use crate::{Hash, byte_string};
+use crate::{Effort, Hash, byte_string};
 
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -49,6 +49,7 @@ impl Identity {
 
     /// Checks a signature by the rules of ZIP 215.
     pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
+        Effort::Ed25519Checked.add(1);
         ed25519_zebra::VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&ed25519_zebra::Signature::from_bytes(&signature.0), &digest.0))
             .is_ok()
@@ -103,6 +104,7 @@ impl Secret {
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
+        Effort::Ed25519Signed.add(1);
         Signature(self.signing.sign(&digest.0).to_bytes())
     }
 
@@ -112,7 +114,10 @@ impl Secret {
 
     pub fn share(&self, scheme: Scheme, digest: &Hash) -> Share {
         match scheme {
-            Scheme::Bls => Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize()),
+            Scheme::Bls => {
+                Effort::BlsSigned.add(1);
+                Share(self.voting.sign(&digest.0, VOTE_TAG, &[]).serialize())
+            }
             #[cfg(feature = "testing")]
             Scheme::Simulated => simulated::share(&self.vote_key, digest),
         }
@@ -157,6 +162,7 @@ impl Scheme {
         if self != Scheme::Bls || claims.len() < 2 {
             return claims.iter().all(|(signer, digest, signature)| self.signed(signer, digest, signature));
         }
+        Effort::Ed25519Checked.add(claims.len());
         let mut verifier = ed25519_zebra::batch::Verifier::new();
         for (signer, digest, signature) in claims {
             verifier.queue((signer.0.into(), ed25519_zebra::Signature::from_bytes(&signature.0), &digest.0));
@@ -241,6 +247,7 @@ fn are_true(claims: &[Claim]) -> Option<()> {
 /// of them, so a forger can't choose any to suit the weights. It can try seeds at leisure, so they have 128 bits.
 fn all_pair_up(equations: &[Equation], seed: Hash) -> bool {
     const WEIGHT_BITS: usize = 128;
+    Effort::BlsChecked.add(equations.len());
     let mut product = blst::Pairing::new(true, VOTE_TAG);
     for (index, Equation { key, digest, signature }) in equations.iter().enumerate() {
         let (key, signature): (&blst::blst_p2_affine, &blst::blst_p1_affine) = (key.into(), signature.into());
@@ -265,6 +272,7 @@ fn pairs_up(key: &bls::PublicKey, digest: &Hash, signature: &bls::Signature) -> 
         bytes[0] ^= SIGN_BIT;
         bls::PublicKey::uncompress(&bytes).expect("a point's negation is a point")
     });
+    Effort::BlsChecked.add(1);
     let mut product = blst::Pairing::new(true, VOTE_TAG);
     // This fails if the key is the point at infinity.
     if product.aggregate(<&blst::blst_p2_affine>::from(key), false, &(), false, &digest.0, &[]) != BLST_SUCCESS {

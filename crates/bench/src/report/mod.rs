@@ -3,6 +3,7 @@
 mod gaps;
 mod network;
 mod periods;
+mod slowest;
 mod tally;
 mod waits;
 
@@ -17,6 +18,7 @@ use serde_json::json;
 pub use gaps::Timeline;
 pub use network::{Coverage, Traffic};
 pub use periods::*;
+pub use slowest::Slowest;
 pub use tally::*;
 pub use waits::Waits;
 
@@ -62,6 +64,7 @@ pub struct Figures {
     pub ok_per_s: f64,
     #[serde(flatten)]
     pub waits: Quantiles,
+    pub mean_answered_ms: f64,
     pub missed: u64,
     pub longest_gap_ms: u32,
     pub validator_cpu_s: Option<f64>,
@@ -93,6 +96,7 @@ impl Figures {
             refused_per_s: rounded(tally.refused.count() as f64 / answering_s),
             ok_per_s: rounded(tally.ok.count() as f64 / answering_s),
             waits: Quantiles::of(&answered, missed),
+            mean_answered_ms: rounded(answered.mean_ms()),
             missed,
             longest_gap_ms: tally.longest_gap_ms,
             validator_cpu_s: cpu.map(|(_, &seconds)| seconds).reduce(|a, b| a + b).map(rounded),
@@ -173,6 +177,7 @@ pub struct Report {
     /// Of the bundles that were wanted.
     pub unserved_percent: f64,
     pub traffic: Option<Traffic>,
+    pub slowest: Slowest,
     pub by_minute: Vec<PeriodFigures>,
     pub by_second: Vec<PeriodFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -201,12 +206,14 @@ impl Report {
         };
         let mut all = Coverage::default();
         run.coverage.values().for_each(|coverage| all.add(coverage));
+        let bookings = RegionalFigures::of(&run.bookings, &run);
         Report {
             format: REPORT_FORMAT,
             workload: run.workload.clone(),
             seconds: run.seconds,
             marketplaces: run.accounts.len().max(1),
-            bookings: RegionalFigures::of(&run.bookings, &run),
+            slowest: Slowest::of(&run, bookings.all.waits.p99_ms),
+            bookings,
             by_tag: figures(&run.by_tag),
             by_marketplace: figures(&run.by_marketplace),
             coverage: run.coverage.clone(),

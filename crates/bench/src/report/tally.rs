@@ -125,6 +125,8 @@ pub struct Measurements {
     pub linearizable_reads: Regional,
     pub local_reads: Regional,
     pub by_tag: BTreeMap<String, Tally>,
+    #[serde(default)]
+    pub booking_tags: BTreeSet<String>,
     #[serde(flatten)]
     pub by_time: ByTime,
     /// Answers whose certificate did not verify.
@@ -160,7 +162,10 @@ impl Measurements {
     pub fn record(&mut self, class: Class, tag: &str, region: &str, tally: &Tally) {
         self.by_tag.entry(tag.into()).or_default().add(tally);
         match class {
-            Class::Booking => self.bookings.record(region, tally),
+            Class::Booking => {
+                self.booking_tags.insert(tag.into());
+                self.bookings.record(region, tally);
+            }
             Class::LinearizableRead => self.linearizable_reads.record(region, tally),
             Class::LocalRead => self.local_reads.record(region, tally),
             Class::Other => {}
@@ -181,6 +186,7 @@ impl Measurements {
         self.linearizable_reads.add(&other.linearizable_reads);
         self.local_reads.add(&other.local_reads);
         add_groups(&mut self.by_tag, &other.by_tag);
+        self.booking_tags.extend(other.booking_tags.iter().cloned());
         add_groups(&mut self.by_marketplace, &other.by_marketplace);
         other.coverage.iter().for_each(|(tag, coverage)| self.coverage.entry(tag.clone()).or_default().add(coverage));
         self.by_time.add(&other.by_time);

@@ -37,6 +37,16 @@ impl Waits {
         self.0.len()
     }
 
+    pub fn mean_ms(&self) -> f64 {
+        self.0.mean() / 1e3
+    }
+
+    pub fn count_above(&self, ms: f64) -> u64 {
+        let steps =
+            self.0.iter_recorded().filter(|step| self.0.lowest_equivalent(step.value_iterated_to()) as f64 / 1e3 > ms);
+        steps.map(|step| step.count_at_value()).sum()
+    }
+
     /// The wait that `per_mille` of all were within, if `missed` more waited for ever. `None` is infinite, or no data.
     pub fn quantile_ms(&self, per_mille: u64, missed: u64) -> Option<f64> {
         let rank = ((self.count() + missed) * per_mille).div_ceil(1_000);

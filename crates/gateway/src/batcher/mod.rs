@@ -104,6 +104,7 @@ struct Placement {
     receipts: Arc<Receipts>,
     /// The batches, with their positions among those of the receipts.
     entries: Vec<(usize, Hash)>,
+    at: Instant,
 }
 
 impl Batcher {
@@ -152,6 +153,7 @@ impl Batcher {
             return fail(vec![write], &errors::congested(&context.network.partition_name(peer)), context);
         }
         write.wait_ms += context.now_ms;
+        write.stamps.queued = Some(Instant::now());
         if self.stands_in(&mut write, context) {
             return;
         }
@@ -273,7 +275,7 @@ impl Batcher {
         self.next_seal_ms = sealed_ms + self.seal_interval_ms(context);
         let (app, sealed) = (context.replica.app(), Some(Instant::now()));
         app.shorten(rest.iter_mut().map(|write| &mut write.command));
-        rest.iter_mut().for_each(|write| write.sealed = sealed);
+        rest.iter_mut().for_each(|write| write.stamps.sealed = sealed);
         let (is_operator, account_era) = (self.owner.is_some(), app.era());
         let (date_ms, is_crowded) = (app.batch_date(self.owner), !is_operator && self.backlog.is_narrowed());
         let lane_of = |write: &Write| match write {
@@ -375,7 +377,7 @@ impl Batcher {
             }
         }
         if !entries.is_empty() {
-            self.placements.insert(*hash, Placement { receipts, entries });
+            self.placements.insert(*hash, Placement { receipts, entries, at: Instant::now() });
         }
     }
 
@@ -392,7 +394,7 @@ impl Batcher {
 
     /// Notes which of its joint batches `ledger` has, and fails those that it never will.
     fn follow(&mut self, ledger: LedgerId, hash: &Hash, draft: &Draft, context: &mut Context) {
-        if let Some(Placement { receipts, entries }) = self.placements.get(hash) {
+        if let Some(Placement { receipts, entries, .. }) = self.placements.get(hash) {
             for (_, id) in entries.iter().filter(|(entry, _)| receipts.had_effect(*entry)) {
                 self.batches.get_mut(id).into_iter().for_each(|batch| batch.on_chains.push(ledger));
             }
@@ -430,8 +432,8 @@ impl Batcher {
 
     /// Answers the writes in a block that is final for this author.
     fn finish(&mut self, hash: &Hash, context: &mut Context) {
-        let Some(Placement { receipts, entries }) = self.placements.remove(hash) else { return };
-        let proof = context.replica.proof(hash).map(SharedProof::new);
+        let Some(Placement { receipts, entries, at }) = self.placements.remove(hash) else { return };
+        let proof = context.replica.proof(hash).map(|proof| SharedProof::new(proof, at));
         for (entry, id) in entries {
             let Some(proof) = proof.as_ref().filter(|_| receipts.has_outcomes(entry)) else {
                 self.batches.get_mut(&id).into_iter().for_each(|batch| batch.abandoned = true);
@@ -473,13 +475,14 @@ impl Batcher {
 
     /// Answers the writes in a block whose clients accept overlap assurance.
     fn assure(&mut self, hash: &Hash, context: &mut Context) {
-        let Some(Placement { receipts, entries }) = self.placements.get(hash) else { return };
+        let Some(Placement { receipts, entries, at }) = self.placements.get(hash) else { return };
         let mut proof = None;
         for (entry, id) in entries.iter().filter(|(entry, _)| receipts.has_outcomes(*entry)) {
             let writes = self.batches.get_mut(id).into_iter().flat_map(|batch| &mut batch.writes);
             for write in writes.filter(|write| write.assurance == Assurance::Overlap) {
                 let command = write.position;
-                let proof = proof.get_or_insert_with(|| context.replica.proof(hash).map(SharedProof::new));
+                let proof =
+                    proof.get_or_insert_with(|| context.replica.proof(hash).map(|proof| SharedProof::new(proof, *at)));
                 if let Some(proof) = proof
                     && receipts.put_off(*entry, command).is_none()
                     && let Some(reply) = write.reply.take()

@@ -11,7 +11,7 @@ use chimera_ops::{Assurance, CountQuery, ErrorCode, Holding, OpError, Outcome, P
 use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId, Transit};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::reply::{Answer, Certified, Reply, SharedProof};
+use crate::reply::{Answer, Certified, Reply, SharedProof, Stamps};
 use crate::view::Context;
 use chimera_admission::{BULKY_WORK_MIN, Permit};
 
@@ -23,9 +23,8 @@ pub struct Write {
     pub operator: Option<LedgerId>,
     pub assurance: Assurance,
     pub wait_ms: u64,
-    /// When its batch left for the leader.
-    pub sealed: Option<Instant>,
-    /// Its place in that batch.
+    pub stamps: Stamps,
+    /// Its place in its batch.
     pub position: usize,
     /// The height of the block that first put it off, and why. Anybody who has that batch can send it again.
     pub put_off: Option<(Height, Reason)>,
@@ -231,7 +230,8 @@ impl Write {
         if receipts.put_off(entry, command).is_some() {
             self.permit.keep_key();
         }
-        let (mut names, salt, sealed) = (std::mem::take(&mut self.names), self.salt, self.sealed);
+        let (stamps, has_pulled) = (self.stamps, self.pulling.is_some());
+        let (mut names, salt) = (std::mem::take(&mut self.names), self.salt);
         // A booking that was restored from an attestation answers a repeat with the pools that it had by then.
         if (self.command.body.holds_unnamed_pools() || app.has_been_cut())
             && let Some(receipt) = receipts.receipt(entry, command)
@@ -241,7 +241,20 @@ impl Write {
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
         let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.owner())), Vec::new());
-        Certified { names, salt, assurance, receipts, entry, command, proof, sealed, cuts, arrivals, passed_over }
+        Certified {
+            names,
+            salt,
+            assurance,
+            receipts,
+            entry,
+            command,
+            proof,
+            stamps,
+            has_pulled,
+            cuts,
+            arrivals,
+            passed_over,
+        }
     }
 
     /// Whether the next blocks may do what one has put off for this reason. If not, the answer is `pending`.
@@ -261,7 +274,7 @@ mod tests {
     use chimera_admission::Gate;
 
     fn awaited(body: Body) -> Write {
-        let (names, salt, operator, assurance, wait_ms, sealed, position, put_off, pulling, vetted) =
+        let (names, salt, operator, assurance, wait_ms, stamps, position, put_off, pulling, vetted) =
             Default::default();
         let command = Command { key: Key::new("key").unwrap(), body };
         let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
@@ -274,7 +287,7 @@ mod tests {
             operator,
             assurance,
             wait_ms,
-            sealed,
+            stamps,
             position,
             put_off,
             pulling,

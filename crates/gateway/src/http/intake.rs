@@ -219,7 +219,7 @@ impl<'a> Intake<'a> {
             .is_some_and(|key| self.api.pending_keys.is_in_flight(operator, key));
         let sibling = operator.and_then(|ledger| detour::sibling(network, ledger, partition, &command.body));
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
-        let (names, sealed, reply) = (PoolNames::of_compiled(op, &command.body), None, Some(reply));
+        let (names, stamps, reply) = (PoolNames::of_compiled(op, &command.body), Default::default(), Some(reply));
         let (position, put_off, pulling, vetted) = Default::default();
         let write = Write {
             command,
@@ -228,7 +228,7 @@ impl<'a> Intake<'a> {
             operator,
             assurance,
             wait_ms,
-            sealed,
+            stamps,
             position,
             put_off,
             pulling,

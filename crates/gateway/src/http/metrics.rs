@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use chimera_node::OPENED_LABEL;
+use chimera_node::{OPENED_LABEL, Stages};
 use chimera_ops::{ErrorCode, Outcome, Status};
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
@@ -13,13 +13,15 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-use crate::reply::{Certified, Class};
+use crate::reply::{Certified, Class, Label, SharedProof, Stamps};
 use crate::shared::Shared;
 use crate::status::{self, PartitionStatus, TroubleKind};
 
 const WAIT_BUCKETS_S: [f64; 15] = [0.001, 0.005, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0, 10.0];
 const STAGE_BUCKETS_S: [f64; 12] = [0.0005, 0.001, 0.002, 0.003, 0.004, 0.005, 0.006, 0.008, 0.012, 0.02, 0.05, 0.2];
 
+/// They follow each other, from the request to the answer. A booking has only one of the first two.
+const BOOKING_STAGES: [&str; 6] = ["admit", "pull", "batch", "order", "decide", "answer"];
 const CLASS_NAMES: [&str; 5] = ["book", "amend", "operator", "read", "unparsed"];
 const RESULT_NAMES: [&str; 8] =
     ["committed", "refused", "pending", "ok", "overloaded", "partition_unavailable", "behind", "rejected"];
@@ -30,6 +32,7 @@ pub struct Metrics {
     waits: [Histogram; CLASS_NAMES.len()],
     to_batch: Histogram,
     to_answer: Histogram,
+    stages: Stages,
     started: Instant,
     uptime: Gauge,
 }
@@ -44,12 +47,14 @@ impl Metrics {
             waits: CLASS_NAMES.map(|class| waits.get_or_create_owned(&[("class", class)])),
             to_batch: Histogram::new(STAGE_BUCKETS_S),
             to_answer: Histogram::new(STAGE_BUCKETS_S),
+            stages: Stages::new(&BOOKING_STAGES),
             started: Instant::now(),
             uptime: Gauge::default(),
         };
         let (to_batch, to_answer) = (metrics.to_batch.clone(), metrics.to_answer.clone());
         registry.register("chimera_api_to_batch_seconds", "Time from a write's request to its batch", to_batch);
         registry.register("chimera_api_to_answer_seconds", "Time from a write's decision to its answer", to_answer);
+        metrics.stages.register(registry, "chimera_booking_stage_seconds", "Time that a booking spends in a stage");
         registry.register("chimera_api_outcomes", "Answers given", outcomes);
         registry.register("chimera_api_wait_seconds", "Time from a request to its answer, errors apart", waits);
         let dropped = crate::log::DROPPED_LINES.clone();
@@ -63,11 +68,18 @@ impl Metrics {
         self.uptime.set(self.started.elapsed().as_secs() as i64);
     }
 
-    /// Notes the time that a write spent in this process. Waiting for other partitions is not that.
-    pub fn time_stages(&self, received: Instant, certified: &Certified, answered: Instant) {
-        if let Some(sealed) = certified.sealed.filter(|_| certified.arrivals.is_empty()) {
-            self.to_batch.observe((sealed - received).as_secs_f64());
-            self.to_answer.observe((answered - certified.proof.known).as_secs_f64());
+    /// Notes a booking's stages, and the time that any write spent in this process without waiting for other partitions.
+    pub fn time_stages(&self, Label { class, received, .. }: Label, certified: &Certified, answered: Instant) {
+        let (Stamps { queued, sealed }, SharedProof { ordered, known, .. }) = (certified.stamps, &*certified.proof);
+        let Some((queued, sealed)) = queued.zip(sealed).filter(|_| certified.arrivals.is_empty()) else { return };
+        self.to_batch.observe((sealed - received).as_secs_f64());
+        self.to_answer.observe((answered - *known).as_secs_f64());
+        if class == Class::Book {
+            // A repeat that stands in for an earlier write comes after some of that one's steps.
+            let steps = [received, queued, sealed, *ordered, *known, answered].map(|step| step.max(received));
+            for (stage, pair) in [usize::from(certified.has_pulled), 2, 3, 4, 5].into_iter().zip(steps.windows(2)) {
+                self.stages.record(stage, pair[1] - pair[0]);
+            }
         }
     }
 

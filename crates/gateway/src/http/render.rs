@@ -41,7 +41,7 @@ impl Renderer {
             Answer::Ready(outcome) => (*outcome, None),
             Answer::Overloaded(key) => return self.write_overloaded(label, key.as_deref(), json),
             Answer::Certified(certified) => {
-                self.api.metrics.time_stages(label.received, &certified, now);
+                self.api.metrics.time_stages(label, &certified, now);
                 (Renderer::outcome(&certified, network), Some(certified.proof))
             }
             Answer::Counts(counts, source) => {

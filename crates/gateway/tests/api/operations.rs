@@ -14,6 +14,28 @@ fn state(cluster: &Cluster, node: &str, booking: &str) -> Value {
 }
 
 #[test]
+fn the_metrics_time_every_stage_of_a_booking() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    cluster.commit(ACCOUNT, &bundle("timed"));
+    let count = |names: &[&str], series: String| -> f64 {
+        let texts = names.iter().map(|name| cluster.call(name, "", "/metrics", None).into_body());
+        texts
+            .filter_map(|text| text.lines().find_map(|line| line.strip_prefix(&series)?.trim().parse::<f64>().ok()))
+            .sum()
+    };
+    let of_booking = |stage| count(&["gateway"], format!("chimera_booking_stage_seconds_count{{stage=\"{stage}\"}}"));
+    eventually("each stage once", || {
+        ["admit", "pull", "batch", "order", "decide", "answer"].map(of_booking) == [1., 0., 1., 1., 1., 1.]
+    });
+    let validators = &["s0", "s1", "s2", "h", "r"];
+    for stage in ["queue", "build", "spread", "execute", "sync_1b", "polka", "sync_2a", "decide"] {
+        eventually(stage, || count(validators, format!("chimera_block_stage_seconds_count{{stage=\"{stage}\"}}")) > 0.);
+    }
+    assert!(count(validators, "chimera_signatures_total{kind=\"bls_signed\"}".into()) > 0.);
+}
+
+#[test]
 fn a_bundle_is_certified_repeated_read_and_cancelled() {
     let mut cluster = Cluster::start();
     cluster.stock("0-0");
