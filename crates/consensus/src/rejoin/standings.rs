@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use chimera_types::{Height, LedgerId, SetId, Statement};
 
-use super::last_votes::LastVotes;
-use super::rollback::{is_member, unlogged};
+use super::last_votes::{LastVotes, own_set};
+use super::rollback::unlogged;
 use crate::Standing;
 use crate::context::Context;
 use crate::facts::Facts;
@@ -53,9 +53,13 @@ impl Standings {
         let mut standings = Standings {
             logs: cx.ledgers().iter().map(|&ledger| (ledger, log(ledger))).collect(),
             comeback: survey.comeback(),
-            last_votes: LastVotes::decode(&cx.config.history.last_votes),
+            last_votes: LastVotes::decode(cx, &cx.config.history.last_votes),
         };
-        let is_news = |vote: &_| unlogged(cx, voter, vote).iter().any(|ledger| standings.logs[ledger] == STARTING);
+        // A vote that the log lacks for one ledger may have counted for another too, under a set that the log lacks as well.
+        let is_news = |vote: &Statement| {
+            let lacks = |(&ledger, &log): (&LedgerId, &Log)| log == STARTING && may_lack(cx, voter, vote, ledger);
+            !unlogged(cx, voter, vote).is_empty() && standings.logs.iter().any(lacks)
+        };
         let finding = if standings.last_votes.has(cx, is_news) { standings.lose_all() } else { Finding::Nothing };
         (standings, finding)
     }
@@ -124,7 +128,7 @@ impl Standings {
     pub fn restore(&mut self, cx: &Context, voter: &Voter, ledger: LedgerId, standing: Standing) {
         if self.of(ledger) == Standing::Lost {
             // The others still show up a copy from before the loss.
-            self.last_votes.forget(|vote| own_set(cx, vote, ledger).is_some() && voter.has_forgotten(ledger, vote));
+            self.last_votes.forget(|vote| may_lack(cx, voter, vote, ledger));
         }
         self.logs.insert(ledger, Log::Born(standing));
     }
@@ -163,7 +167,7 @@ impl Standings {
     }
 }
 
-/// The set under which a vote of this key counts for a ledger, or may.
-fn own_set(cx: &Context, vote: &Statement, ledger: LedgerId) -> Option<SetId> {
-    vote.ballot.sets.iter().copied().find(|&id| id.ledger == ledger && is_member(cx, id) != Some(false))
+/// Whether a vote of this key may count for a ledger, and is later than the log's for it.
+fn may_lack(cx: &Context, voter: &Voter, vote: &Statement, ledger: LedgerId) -> bool {
+    own_set(cx, vote, ledger).is_some() && voter.has_forgotten(ledger, vote)
 }

@@ -1,5 +1,7 @@
 //! What the last votes show of a log, and when a loss stops counting for a ledger that the validator didn't serve.
 
+use std::ops::Range;
+
 use chimera_consensus::acceptor::Acceptor;
 use chimera_consensus::{Note, Record, Standing, decode_last_votes};
 use chimera_types::*;
@@ -115,6 +117,44 @@ fn a_rejoin_keeps_the_votes_that_show_up_a_copy_from_before_the_loss() {
         cluster.run(1);
         assert!(cluster.now.as_secs() < 200);
     }
+    cluster.disks[0] = old;
+    cluster.start(0);
+    assert_eq!(standing(&mut cluster, 0, A), Standing::Lost);
+}
+
+/// Validator 0 serves both ledgers by itself. Its log is copied before it has voted for B, and A then hands over to `next`.
+fn handed_over_since_a_copy(next: Range<usize>) -> (Cluster, MemoryDisk) {
+    let mut cluster = Cluster::unopened(0..1, 0..1);
+    cluster.last_votes = Some(Default::default());
+    begin(&mut cluster, (A, 0), 0..1, Standing::Ready);
+    assert!(works(&mut cluster, 0, A));
+    begin(&mut cluster, (B, 0), 0..1, Standing::Ready);
+    let old = rewritten(&mut cluster.disks[0], |_| {});
+    assert!(works(&mut cluster, 0, B));
+    let set = hand_over(&cluster, A, next.clone(), 0..GATEWAY + 1);
+    cluster.replica(0).submit(Command::NextSet(set).entry()).unwrap();
+    begin(&mut cluster, (A, 0), next, Standing::Starting);
+    cluster.run(10_000);
+    cluster.load(100, |_, _| {});
+    (cluster, old)
+}
+
+#[test]
+fn the_last_vote_for_a_ledger_that_a_validator_has_left_still_shows_up_an_old_copy() {
+    let (mut cluster, old) = handed_over_since_a_copy(8..9);
+    cluster.kill(8);
+    assert!(works(&mut cluster, 0, B));
+    let latest = std::mem::replace(&mut cluster.disks[0], old);
+    cluster.start(0);
+    assert_eq!(standing(&mut cluster, 0, A), Standing::Lost);
+    cluster.disks[0] = latest;
+    cluster.start(0);
+    assert_eq!(standing(&mut cluster, 0, B), Standing::Starting);
+}
+
+#[test]
+fn so_does_a_joint_vote_under_a_set_that_the_copy_lacks_beside_a_side_in_which_it_has_no_vote() {
+    let (mut cluster, old) = handed_over_since_a_copy(0..1);
     cluster.disks[0] = old;
     cluster.start(0);
     assert_eq!(standing(&mut cluster, 0, A), Standing::Lost);
