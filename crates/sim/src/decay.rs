@@ -264,11 +264,16 @@ impl World {
     pub fn check_standing(&self, seat: Seat, contents: &Contents) -> Verdict {
         // A twin can find the other's signature in its own log.
         let correct = self.replica(seat).filter(|_| self.processes[seat.process].adversary.is_none());
+        // A replica can't tell whether it was in a set that its disk lacks, so a last vote under that counts for its ledger.
+        let named = self.restarts.sets_of_unlogged(seat, &contents.record).into_iter();
+        let unknown = named.filter(|&set| correct.is_some_and(|replica| replica.sets().get(set).is_none()));
+        let suspected = Vec::from_iter(unknown.filter(|_| !contents.outdated.is_empty()).map(|set| set.ledger));
         for side in correct.into_iter().flat_map(|replica| replica.status().ledgers) {
             // In an opened partition a log with no vote says nothing until the base chain has.
             let is_unborn = |ledger| seat.partition.is_opened() && contents.record.marks().all(|(of, _)| of != ledger);
             let is_lost = |ledger| contents.may_lack_votes(ledger) || is_unborn(ledger);
-            let lost = is_lost(side.set.ledger) || contents.outdated.iter().any(|&ledger| !is_lost(ledger));
+            let is_shown_up = contents.outdated.iter().chain(&suspected).any(|&ledger| !is_lost(ledger));
+            let lost = is_lost(side.set.ledger) || is_shown_up;
             let agrees = side.standing.is_none_or(|standing| (standing == Standing::Lost) == lost);
             ensure!(agrees, "{seat:?} starts as {:?}, and its latest votes may be missing: {lost}", side.standing);
         }

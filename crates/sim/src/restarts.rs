@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_consensus::acceptor::Acceptor;
+use chimera_consensus::acceptor::{Acceptor, Mark};
 use chimera_types::{Kind, LedgerId, SetId, Statement};
 
 use crate::cast::within_bound;
@@ -35,6 +35,8 @@ pub struct Restarts {
     rejoined: Vec<(Seat, LedgerId)>,
     /// The highest votes that each has released from its log.
     sent: BTreeMap<Seat, Acceptor>,
+    /// The same with their ballots, for each ledger and kind.
+    highest: BTreeMap<Seat, BTreeMap<(LedgerId, Kind), Statement>>,
 }
 
 impl Restarts {
@@ -49,6 +51,21 @@ impl Restarts {
 
     pub fn note_vote(&mut self, seat: Seat, ledger: LedgerId, vote: &Statement) {
         self.sent.entry(seat).or_default().recall(ledger, vote);
+        let highest = self.highest.entry(seat).or_default().entry((ledger, vote.kind)).or_insert_with(|| vote.clone());
+        if Mark::of(highest, ledger) < Mark::of(vote, ledger) {
+            highest.clone_from(vote);
+        }
+    }
+
+    /// The sets in the ballots of those votes that a log's record has for none of their ledgers.
+    pub fn sets_of_unlogged(&self, seat: Seat, record: &Acceptor) -> Vec<SetId> {
+        let lacks = |vote: &Statement, ledger| {
+            let logged = record.votes(ledger);
+            Mark::of(vote, ledger) > if vote.kind == Kind::OneB { logged.voted } else { logged.lock }
+        };
+        let votes = self.highest.get(&seat).into_iter().flat_map(BTreeMap::values);
+        let unlogged = votes.filter(|vote| vote.ballot.ledgers().all(|ledger| lacks(vote, ledger)));
+        unlogged.flat_map(|vote| vote.ballot.sets.iter().copied()).collect()
     }
 
     /// The ledgers for which a log's record lacks one of those votes.
