@@ -4,7 +4,7 @@ Testers were models. [The scripts of earlier bugs](checks-of-0.5.0-scripts.md), 
 
 ## The simulator
 
-5,000 fresh seeds had run on 3d3e9021 when this was written, which is after the last change to consensus or execution. They came from all of its ranges, and half from those whose partitions open by themselves. None forked a chain or lost a booking. Three failed: one for [a fault of the judge](bugs/simulator-counts-units-on-their-way.md), which is mended, one for [a stall](bugs/half-opened-side-stalls-in-outage.md) that is still open, and one where [a validator noticed an old disk](bugs/simulator-expects-old-disk-to-pass.md) that the judge expected to pass.
+5,000 fresh seeds had run on 3d3e9021 when this was written, which is after the last change to consensus or execution. They came from all of its ranges, and half from those whose partitions open by themselves. None forked a chain or lost a booking. Three failed: one for [a fault of the judge](bugs/simulator-counts-units-on-their-way.md), which is mended, one for [a stall](bugs/half-opened-side-stalls-in-outage.md) that 0.5.0 still has, and one where [a validator noticed an old disk](bugs/simulator-expects-old-disk-to-pass.md) that the judge expected to pass.
 
 ## Records
 

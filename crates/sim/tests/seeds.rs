@@ -58,12 +58,3 @@ fn a_ledger_leaves_listed_and_opened_partitions_whatever_its_partner_does() {
         assert!([Path::LeftAlone, Path::RefusedForLeaving].iter().all(|&path| survey.coverage.count(path) > 0));
     }
 }
-
-/// A known issue. Any change to consensus gives the seed another run, so trace it before that.
-#[test]
-#[should_panic(expected = "P5: the ledger's own business is done")]
-fn a_side_of_a_half_opened_partition_does_its_own_business_in_an_outage() {
-    if let Err(failure) = chimera_sim::run(1_650_020_109, false) {
-        panic!("{failure}");
-    }
-}

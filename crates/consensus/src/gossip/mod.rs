@@ -47,7 +47,9 @@ pub(crate) struct Surroundings<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Comparison {
     /// The peer knows of a set that this replica doesn't.
-    pub is_behind: bool,
+    is_behind: bool,
+    /// All that it shows of the sides which have begun here can be checked, so it counts as a witness and as a report.
+    pub is_checkable: bool,
     /// It lacked handovers, and has been sent some.
     informed: bool,
 }
@@ -211,9 +213,17 @@ pub(crate) fn compare(cx: &Context, outbox: &mut Outbox, from: Identity, status:
     }
     cx.members.compare_lines(from, &status.sides, outbox);
     let unknown = |side: &SideStatus| !cx.members.is_disputed(side.set.ledger) && !cx.sets().has_reached(side.set);
+    // A validator of two ledgers has a side on its base chain's word, and can't prove that while its partner is dark.
+    let matters = |side: &SideStatus| {
+        let is_named = |quorum: &Quorum| quorum.statement.ballot.ledgers().any(|ledger| ledger == side.set.ledger);
+        !cx.ledgers().contains(&side.set.ledger)
+            || cx.sets().has_begun(side.set.ledger)
+            || status.quorums.iter().any(|quorum| quorum.statement.ballot.sets.len() > 1 && is_named(quorum))
+    };
     Some(Comparison {
         informed: cx.members.send_handovers(from, &status.sides, outbox),
         is_behind: status.sides.iter().any(unknown),
+        is_checkable: !status.sides.iter().any(|side| unknown(side) && matters(side)),
     })
 }
 

@@ -116,7 +116,7 @@ impl<D: Disk> Receiving<'_, D> {
         if status.reply {
             self.proposer.on_inquiry(from);
         }
-        if !comparison.is_behind {
+        if comparison.is_checkable {
             self.proposer.on_report(from, &status.sides);
             self.rejoin.on_status(self.cx, from, &status.sides);
         }

@@ -93,6 +93,22 @@ fn a_side_works_and_replaces_its_validators_before_its_partner_opens() {
 }
 
 #[test]
+fn a_side_restarts_although_one_of_its_validators_has_a_partners_side_that_it_cannot_prove() {
+    for first in 0..2 {
+        let mut cluster = Cluster::unopened(0..2, [0, 4, 5]);
+        [4, 5].into_iter().for_each(|index| cluster.kill(index));
+        for word in [Standing::Ready, Standing::Starting] {
+            [first, 1 - first].into_iter().for_each(|index| cluster.start(index));
+            begin(&mut cluster, (A, 0), 0..2, word);
+            begin(&mut cluster, (B, 0), 0..1, word);
+            cluster.run(5_000);
+            assert!(works(&mut cluster, first, A), "{word:?}");
+        }
+        assert!(!cluster.replica(1).sets().has_begun(B));
+    }
+}
+
+#[test]
 fn an_opening_is_checked_after_any_number_of_handovers_that_the_partner_never_saw() {
     let mut cluster = Cluster::unopened(0..4, 4..8);
     (0..40).for_each(|_| drop(hand_over(&cluster, B, 8..12, 8..12)));
