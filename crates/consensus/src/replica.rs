@@ -482,9 +482,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.chain.tree().get(hash).map(|node| &node.block)
     }
 
-    /// The strongest proof there is for a block from the root up, if any ledger has decided it.
+    /// The strongest proof there is for a block from the root up, if any ledger has decided it and verifiers would accept that.
     pub fn proof(&self, hash: &Hash) -> Option<Proof> {
-        self.chain.tree().proof(hash, self.cx.sets())
+        self.chain
+            .tree()
+            .proof(hash, self.cx.sets())
+            .filter(|proof| proof.descendants.len() <= chimera_types::PROOF_HEADERS_MAX)
     }
 
     /// The highest block that has overlap assurance, and isn't committed yet.

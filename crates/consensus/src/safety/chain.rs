@@ -338,6 +338,32 @@ impl Chain {
         }
     }
 
+    /// Keeps a logged decision with its executed block, if it hasn't counted for all of its ledgers.
+    pub fn keep_if_doubted(&mut self, cert: Verified) {
+        let Statement { kind, height, block, .. } = *cert.statement();
+        if kind == Kind::TwoA && cert.ledgers().iter().any(|&ledger| self.decided(ledger).0 < height) {
+            self.tree.get_mut(&block).into_iter().for_each(|node| node.doubted.push(cert.clone()));
+        }
+    }
+
+    /// Those of them that a decision shows to be true, lowest first. Without them it would be the proof of all its ancestors,
+    /// however many those are.
+    pub fn confirmed_by(&self, cert: &Verified) -> Vec<Verified> {
+        let mut confirmed = BTreeMap::<_, (&Node, Vec<LedgerId>)>::new();
+        for &ledger in cert.ledgers() {
+            let (block, (height, decided)) = (&cert.statement().block, self.decided(ledger));
+            let path = self.tree.chain(ledger, block).skip(1).take_while(|node| node.height() > height);
+            let mut doubted = path.filter(|node| !node.doubted.is_empty()).peekable();
+            if doubted.peek().is_some() && self.tree.extends(ledger, block, &decided) {
+                for node in doubted {
+                    confirmed.entry((node.height(), node.hash)).or_insert((node, Vec::new())).1.push(ledger);
+                }
+            }
+        }
+        let all = confirmed.values().flat_map(|(node, ledgers)| node.doubted.iter().map(move |cert| (cert, ledgers)));
+        all.filter_map(|(cert, ledgers)| cert.clone().narrowed_to(ledgers)).collect()
+    }
+
     /// Decides an executed block and its ancestors, for each ledger of a quorum that is logged at `position`. (Rule 10.)
     pub fn record_decision(&mut self, cert: &Verified, position: Position) -> Vec<Consequence> {
         assert!(cert.statement().kind == Kind::TwoA && self.block_of(cert).is_some(), "only a 2a quorum decides");

@@ -8,6 +8,8 @@ use chimera_types::{
     Quorum, Results, SetId, Sets, ValidatorSet,
 };
 
+use super::certs::Verified;
+
 #[derive(Clone)]
 pub(crate) struct Decision {
     pub quorum: Quorum,
@@ -26,6 +28,8 @@ pub(crate) struct Node {
     pub concerns: Concerns,
     pub joint_polka: Option<Quorum>,
     pub decisions: Vec<Decision>,
+    /// Logged decisions by retired sets, which count only once the block is known to lead to their handover.
+    pub doubted: Vec<Verified>,
     /// For each ledger that has decided this block, the block that holds its quorum.
     pub decided_through: BTreeMap<LedgerId, Hash>,
     /// The block that holds the polka and quorum which give this one overlap assurance.
@@ -52,6 +56,7 @@ impl Node {
             concerns: Concerns::default(),
             joint_polka: None,
             decisions: Vec::new(),
+            doubted: Vec::new(),
             decided_through: BTreeMap::new(),
             overlap_through: None,
             committed: false,

@@ -109,6 +109,7 @@ impl<D: Disk> Deciding<'_, D> {
         let Some(node) = self.chain.block_of(cert) else { return };
         let (statement, block, next_sets) = (cert.statement(), node.block.clone(), node.next_sets.clone());
         if statement.kind == Kind::TwoA {
+            self.chain.confirmed_by(cert).iter().for_each(|earlier| self.apply(earlier));
             let position = self.storage.log(Record::Quorum(cert.quorum().clone()));
             self.chain.record_decision(cert, position).into_iter().for_each(|consequence| self.act_on(consequence));
             for set in next_sets.into_iter().filter(|set| cert.ledgers().contains(&set.id.ledger)) {

@@ -162,7 +162,11 @@ impl<D: Disk> Replaying<'_, D> {
     }
 
     fn learn_logged(&mut self, quorum: Quorum) {
-        Verified::from_log(self.cx.sets(), quorum).into_iter().for_each(|cert| deciding!(self).learn(cert));
+        let Some(cert) = Verified::from_log(self.cx.sets(), quorum) else { return };
+        // Once the start is over, a retired set's word isn't taken from the log either.
+        let unsure = (!self.storage.is_replaying()).then(|| cert.clone());
+        deciding!(self).learn(cert);
+        unsure.into_iter().for_each(|cert| self.chain.keep_if_doubted(cert));
     }
 
     fn recall_votes(&mut self) {

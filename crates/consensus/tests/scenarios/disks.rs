@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica};
+use chimera_consensus::{Message, Note, OpenError, Output, Record, Repairs, Replica, WINDOW};
 use chimera_types::testing::signed_by;
-use chimera_types::{Disk, Handover, Hash, Height, Kind};
+use chimera_types::{Disk, Handover, Hash, Height, Kind, PROOF_HEADERS_MAX};
 
 use crate::cluster::{A, Cluster, GATEWAY, secret, set};
 use crate::fakes::{ACCOUNT, Command, Flaw, MemoryDisk, Records, config};
@@ -75,6 +75,29 @@ fn signing_a_recovery_restores_no_standing_in_an_epoch_that_another_handover_beg
     cluster.start(2);
     cluster.run(10_000);
     assert!(is_ready(&mut cluster, 3));
+}
+
+/// The cluster verifies the proof of every block that the gateway decides.
+#[test]
+fn a_repaired_log_proves_a_retired_sets_blocks_by_their_own_decisions() {
+    let mut cluster = Cluster::base_chain(0..4);
+    cluster.tape.snapshot_every = Height::MAX;
+    restart_all(&mut cluster);
+    cluster.run(5_000);
+    while cluster.replica(GATEWAY).status().committed < 2 * WINDOW + PROOF_HEADERS_MAX as Height {
+        cluster.load(10_000, |_, _| {});
+    }
+    cluster.submit(Command::NextSet(set(A, 1, 0..4)));
+    cluster.load(300, |_, _| {});
+    let decided = cluster.replica(GATEWAY).decided(A).0;
+    cluster.kill(GATEWAY);
+    cluster.disks[GATEWAY].lose_records(block_at(1));
+    // The log is then replayed before it is known which blocks lead to the handover.
+    cluster.losing = Some(|_, message| matches!(message, Message::Headers { .. }));
+    cluster.start(GATEWAY);
+    assert_eq!(cluster.replica(GATEWAY).decided(A).0, 0);
+    cluster.run(10_000);
+    assert!(cluster.replica(GATEWAY).decided(A).0 >= decided);
 }
 
 #[test]
