@@ -9,6 +9,9 @@ use crate::bend;
 use crate::harness::{NETWORK, secret};
 use crate::tape::Tape;
 
+/// Chooses a quorum with parts. It is a single value, so that the inputs which are kept as tests keep their meaning.
+const LISTED: u8 = 0xa7;
+
 pub fn secret_of(identity: &Identity) -> Option<&'static Secret> {
     (0..128).map(secret).find(|secret| secret.identity() == *identity)
 }
@@ -16,10 +19,43 @@ pub fn secret_of(identity: &Identity) -> Option<&'static Secret> {
 /// Signs for whoever the quorum names.
 pub fn sign_quorum(quorum: &mut Quorum, sets: &Sets) {
     let Ok(voters) = sets.voters(&quorum.statement.ballot) else { return };
-    let digest = quorum.statement.digest(&NETWORK, sets.partition());
-    let signers = quorum.signers.iter().filter_map(|seat| secret_of(&voters.members().get(seat)?.card.identity));
-    let shares: Vec<_> = signers.map(|signer| signer.share(Scheme::Simulated, &digest)).collect();
-    quorum.signature = Scheme::Simulated.aggregate(shares.iter()).unwrap_or(quorum.signature);
+    let Some(sums) = voters.sums(quorum, NETWORK.domain(sets.partition()), sets.partition()) else { return };
+    let mut signatures = Vec::from_iter(quorum.parts.iter_mut().map(|part| &mut part.signature));
+    signatures.push(&mut quorum.signature);
+    for (Sum { seats, digest, .. }, signature) in sums.iter().zip(signatures) {
+        let signers = seats.iter().filter_map(|&seat| secret_of(&voters.members()[seat].card.identity));
+        let shares: Vec<_> = signers.map(|signer| signer.share(Scheme::Simulated, digest)).collect();
+        *signature = Scheme::Simulated.aggregate(shares.iter()).unwrap_or(*signature);
+    }
+}
+
+fn any_place(tape: &mut Tape) -> chimera_types::Place {
+    match tape.below(PATH_HASHES_MAX + 2) {
+        0 => chimera_types::Place::ALONE,
+        length => chimera_types::Place { salt: VoteSalt([1; _]), path: vec![Hash([2; _]); length] },
+    }
+}
+
+/// Changes a quorum's parts. One that has none gets a part of each ledger's first validators, to be signed later.
+fn bend_parts(quorum: &mut Quorum, tape: &mut Tape) {
+    let at = tape.below(quorum.parts.len());
+    let Some(part) = quorum.parts.get_mut(at) else {
+        let part = |ledger: &Ledger| {
+            let mut signers = Signers::none(ledger.set.validators.len());
+            (0..ledger.set.validators.len()).for_each(|seat| signers.insert(seat));
+            Part { ledger: ledger.set.id.ledger, place: any_place(tape), signers, signature: quorum.signature }
+        };
+        let ledgers = quorum.statement.ballot.ledgers().filter_map(|id| NETWORK.ledgers().get(usize::from(id)));
+        let parts = ledgers.map(part).collect();
+        return *quorum = Quorum::of_parts(quorum.statement.clone(), parts);
+    };
+    match tape.below(5) {
+        0 => part.ledger = tape.number(part.ledger.into()) as LedgerId,
+        1 => part.signers.0 = tape.bytes(2).to_vec(),
+        2 => part.place = any_place(tape),
+        3 => bend::list(&mut part.place.path, tape),
+        _ => bend::list(&mut quorum.parts, tape),
+    }
 }
 
 /// Keeps the change only if the value can still be decoded.
@@ -63,8 +99,9 @@ pub fn bend_statement(statement: &mut Statement, blocks: &[Header], tape: &mut T
 }
 
 pub fn bend_quorum(quorum: &mut Quorum, blocks: &[Header], tape: &mut Tape) {
-    match tape.below(4) {
-        0 => quorum.signers.0 = tape.bytes(2).to_vec(),
+    match tape.byte() {
+        LISTED => (0..=tape.below(3)).for_each(|_| bend_parts(quorum, tape)),
+        choice if choice % 4 == 0 => quorum.signers.0 = tape.bytes(2).to_vec(),
         _ => bend_statement(&mut quorum.statement, blocks, tape),
     }
 }

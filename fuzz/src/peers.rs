@@ -161,7 +161,9 @@ fn sign(message: &mut Message, from: &Identity, cluster: &mut Cluster, seat: usi
     let (sets, partition) = (cluster.replicas[seat].sets().clone(), cluster.partition);
     let sign_all = |quorums: &mut [Quorum]| quorums.iter_mut().for_each(|quorum| forge::sign_quorum(quorum, &sets));
     let sign_vote = |vote: &mut Vote, voter: &Secret| {
-        vote.share = voter.share(Scheme::Simulated, &vote.statement.digest(&NETWORK, partition));
+        let place = vote.place.clone().unwrap_or(chimera_types::Place::ALONE);
+        vote.share =
+            voter.share(Scheme::Simulated, &place.digest(&vote.statement, NETWORK.domain(partition), partition));
     };
     match message {
         Message::Proposal(proposal) => {

@@ -56,10 +56,20 @@ export interface Ballot {
   sets: SetId[];
 }
 
-export interface Quorum {
-  statement: { kind: string; ballot: Ballot; height: number; block: string };
+/** One ledger's signatures on a list that has the quorum's statement. */
+export interface Part {
+  ledger: number;
+  place: { salt: string; path: string[] };
   signers: string;
   signature: string;
+}
+
+/** It has either `signers` and `signature`, or `parts`. */
+export interface Quorum {
+  statement: { kind: string; ballot: Ballot; height: number; block: string };
+  signers?: string;
+  signature?: string;
+  parts?: Part[];
   enclosed?: ValidatorSet[];
 }
 

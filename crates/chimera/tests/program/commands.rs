@@ -35,6 +35,18 @@ fn signed_by(net: &Net, outcome: &Value, names: &[&str]) -> Value {
     signed
 }
 
+/// The same in parts, as if each ledger's validators had signed a list of 40 blocks.
+fn listed_by(net: &Net, outcome: &Value, names: &[&str]) -> Value {
+    let network = net.control().network().unwrap();
+    let sets = Sets::new(network.clone(), network.partition_named(outcome["partition"].as_str().unwrap()).unwrap());
+    let secrets = names.iter().map(|name| read_key(&net.path(&format!("net/keys/{name}.key"))).unwrap());
+    let mut listed = outcome.clone();
+    let quorums = &mut listed["certificate"]["proof"]["quorums"];
+    let statement = serde_json::from_value(quorums[0]["statement"].take()).unwrap();
+    *quorums = json!([chimera_types::testing::listed_by(&sets, statement, 40, secrets)]);
+    listed
+}
+
 #[test]
 fn a_certificate_proves_exactly_its_outcome() {
     let net = Net::up(&[]);
@@ -77,6 +89,16 @@ fn a_certificate_proves_exactly_its_outcome() {
     verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3", "rail-1"]), own).ok();
     // A true quorum of the hotel, with a true signature, but two short of rail's.
     verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3"]), own).fails_with("too few");
+    let mut listed = listed_by(&net, &outcome, &["core-1", "core-2", "core-3", "rail-1"]);
+    verify(&listed, own).ok();
+    verify(&listed_by(&net, &outcome, &["core-1", "core-2", "core-3"]), own).fails_with("too few");
+    let mut with_parts = |change: fn(&mut Vec<Value>)| {
+        change(listed["certificate"]["proof"]["quorums"][0]["parts"].as_array_mut().unwrap());
+        verify(&listed, own)
+    };
+    with_parts(|parts| parts[0]["place"]["salt"] = "00".repeat(16).into()).fails_with("signature is wrong");
+    with_parts(|parts| parts[0]["place"]["path"] = vec!["00".repeat(32); 10_000].into()).fails_with("fits no list");
+    with_parts(|parts| parts.resize(9, parts[1].clone())).fails_with("1 to 8 parts");
     let mut padded = outcome.clone();
     padded["price"] = json!(0);
     verify(&padded, own).fails_with("does not cover");

@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 
 use crate::forge::*;
 
-struct Cases<'a> {
-    forge: &'a Forge,
+pub struct Cases<'a> {
+    pub forge: &'a Forge,
     list: Vec<Value>,
 }
 
@@ -24,7 +24,7 @@ impl Cases<'_> {
         self.add(name, "valid", "none", &record.op, &self.forge.certify(record))
     }
 
-    fn proven(
+    pub fn proven(
         &mut self,
         name: &str,
         expect: &str,
@@ -47,6 +47,7 @@ pub fn cases(forge: &Forge) -> Vec<Value> {
     for add in [marketplace, operators, authors, notes, tampered, quorums, chains, overlap, handovers, rivals] {
         add(&mut cases);
     }
+    crate::parts::add_cases(&mut cases);
     cases.list
 }
 
@@ -423,6 +424,8 @@ pub fn histories(forge: &Forge) -> Value {
         ),
         ("a validator twice", false, decided(&|set| set.validators.push(next.validators[0].clone()))),
         ("no least margin", false, decided(&|set| set.min_margin = 0)),
+        ("decided in parts", true, vec![crate::parts::handover(forge, &[HOTEL, RAIL])]),
+        ("decided by the other ledger's part", false, vec![crate::parts::handover(forge, &[RAIL])]),
     ];
     histories
         .into_iter()

@@ -21,7 +21,7 @@ pub const HANDOVER_HEIGHT: Height = 100;
 
 pub struct Forge {
     pub network: Arc<Network>,
-    secrets: Vec<Secret>,
+    pub secrets: Vec<Secret>,
     /// Every set that may sign, by its name.
     pub sets: BTreeMap<SetId, Arc<ValidatorSet>>,
 }

@@ -4,5 +4,6 @@ mod catching_up;
 mod connections;
 mod forge;
 mod gateway;
+mod parts;
 mod tokens;
 mod vectors;

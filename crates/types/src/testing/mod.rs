@@ -5,5 +5,5 @@ mod quorums;
 pub(crate) mod signatures;
 
 pub use self::disk::MemoryDisk;
-pub use self::quorums::{listed_by, part_of, place_among, signed_by, sum_of_votes};
-pub use self::signatures::{SimulatedWork, take_simulated_work};
+pub use self::quorums::{listed_by, part_of, place_among, signed_by, sum_of_votes, vote_at};
+pub use self::signatures::{Signing, SimulatedWork, take_signings, take_simulated_work, watch_signings};

@@ -3,9 +3,10 @@
 use std::borrow::Borrow;
 use std::sync::Arc;
 
+use super::signatures::unwatched;
 use crate::{
     Aggregate, Committee, Hash, List, Part, Place, Quorum, Scheme, Secret, Sets, Signers, Statement, ValidatorSet,
-    VoteSalt,
+    Vote, VoteSalt,
 };
 
 /// The simulated sum of the votes of those keys that are in the committee. `digest` is the statement's.
@@ -29,7 +30,7 @@ fn sum(
     for key in keys {
         if let Some(seat) = committee.index_of(&key.borrow().identity()) {
             signers.insert(seat);
-            shares.push(key.borrow().share(scheme, digest));
+            shares.push(unwatched(|| key.borrow().share(scheme, digest)));
         }
     }
     Some((signers, scheme.aggregate(shares.iter())?))
@@ -50,6 +51,12 @@ pub fn place_among(sets: &Sets, statement: &Statement, count: usize, seed: u64) 
     let (index, salt) = (seed as usize % count, VoteSalt(*leaves[0].0.first_chunk().expect("a hash is longer")));
     leaves[index] = statement.leaf(sets.network().domain(sets.partition()), sets.partition(), salt);
     List::new(leaves).expect("a list can be that long").place(index, salt)
+}
+
+/// One key's vote at this place in a list.
+pub fn vote_at(sets: &Sets, statement: Statement, place: Place, key: &Secret) -> Vote {
+    let digest = place.digest(&statement, sets.network().domain(sets.partition()), sets.partition());
+    Vote::listed(statement, unwatched(|| key.share(sets.network().scheme(), &digest)), place)
 }
 
 /// The part that those keys make which are in the set, if any is.

@@ -1,6 +1,6 @@
 //! The arithmetic of [`crate::Scheme::Simulated`].
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use crate::keys::DecodedKey;
 use crate::{Aggregate, Hash, Identity, Share, Signature, VoteKey};
@@ -19,12 +19,43 @@ pub fn take_simulated_work() -> SimulatedWork {
     WORK.take()
 }
 
+/// What has become of a vote key's signature on a digest.
+#[derive(Debug)]
+pub enum Signing {
+    Made(VoteKey, Hash),
+    /// A sum of these keys' signatures has passed a check.
+    Accepted(Vec<VoteKey>, Hash),
+}
+
+thread_local!(static SIGNINGS: RefCell<Option<Vec<Signing>>> = const { RefCell::new(None) });
+
+/// From now on this thread keeps a record for [`take_signings`].
+pub fn watch_signings() {
+    SIGNINGS.set(Some(Vec::new()));
+}
+
+/// Those since the last call, in order. What this module's own helpers sign is left out.
+pub fn take_signings() -> Vec<Signing> {
+    SIGNINGS.with_borrow_mut(|all| all.as_mut().map(std::mem::take)).unwrap_or_default()
+}
+
+pub(super) fn unwatched<T>(sign: impl FnOnce() -> T) -> T {
+    let (record, result) = (SIGNINGS.take(), sign());
+    SIGNINGS.set(record);
+    result
+}
+
+fn report(signing: impl FnOnce() -> Signing) {
+    SIGNINGS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(signing())));
+}
+
 pub(crate) fn signature(signer: &Identity, digest: &Hash) -> Signature {
     Signature(padded(checksum(&signer.0, digest)))
 }
 
 pub(crate) fn share(voter: &VoteKey, digest: &Hash) -> Share {
     WORK.with(|cell| cell.update(|work| SimulatedWork { shares: work.shares + 1, ..work }));
+    report(|| Signing::Made(*voter, *digest));
     Share(padded(checksum(&voter.0, digest)))
 }
 
@@ -35,8 +66,13 @@ pub(crate) fn sum<'a>(shares: impl Iterator<Item = &'a Share>) -> Aggregate {
 
 pub(crate) fn verify(keys: &[&DecodedKey], digest: &Hash, signature: &Aggregate) -> bool {
     WORK.with(|cell| cell.update(|work| SimulatedWork { pairings: work.pairings + 1, ..work }));
-    let value = |key: &&DecodedKey| if let DecodedKey::Simulated(key) = key { checksum(&key.0, digest) } else { 0 };
-    !keys.is_empty() && signature.0 == padded(keys.iter().map(value).fold(0, u128::wrapping_add))
+    let plain = || keys.iter().filter_map(|key| if let DecodedKey::Simulated(key) = key { Some(key) } else { None });
+    let sum = plain().map(|key| checksum(&key.0, digest)).fold(0, u128::wrapping_add);
+    let is_right = !keys.is_empty() && signature.0 == padded(sum);
+    if is_right {
+        report(|| Signing::Accepted(plain().copied().collect(), *digest));
+    }
+    is_right
 }
 
 fn checksum(key: &[u8], digest: &Hash) -> u128 {
