@@ -38,6 +38,7 @@ use crate::file_names::{file_name, name_in, partition_of_file};
 use crate::files::{self, Existing, PRIVATE, Stored};
 use crate::former::Former;
 use crate::label::{self, Age};
+use crate::last_votes::VotesFolder;
 use crate::shutdown::may_pass;
 use crate::{journals, owner};
 
@@ -58,6 +59,8 @@ pub(crate) struct DataDir {
     identity: Identity,
     /// The names of the `.joined` files.
     joined: RwLock<BTreeSet<OsString>>,
+    /// It lies beside this directory, and is under the same lock.
+    pub votes: VotesFolder,
     _lock: FolderLock,
 }
 
@@ -160,7 +163,8 @@ impl DataDir {
         let _lock = lock().with_context(|| format!("cannot lock the data directory {}", path.display()))?;
         let mut joined = names_in(path)?;
         joined.retain(|name| name.as_encoded_bytes().ends_with(JOINED_SUFFIX.as_bytes()));
-        Ok(DataDir { path: path.into(), network: network.into(), identity, joined: joined.into(), _lock })
+        let votes = VotesFolder::beside(path)?;
+        Ok(DataDir { path: path.into(), network: network.into(), identity, joined: joined.into(), votes, _lock })
     }
 
     pub fn network(&self) -> Arc<Network> {

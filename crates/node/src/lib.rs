@@ -81,6 +81,7 @@ pub use gateway_log::read_gateways_store;
 pub use handle::Handle;
 pub use hearsay::{Hearsay, Heeded};
 pub use hook::{Hook, Replica, SharedReplica};
+pub use last_votes::read_last_votes;
 pub use mailbox::{Bell, REQUESTS_QUEUED_MAX, Refused};
 pub use metrics::OPENED_LABEL;
 pub use node::{Node, Role, initialize, initialize_ledger, is_initialized};

@@ -22,7 +22,7 @@ use crate::partners::open_lineages;
 use crate::pool::Pools;
 use crate::sides::Sides;
 use crate::worker::{self, Porch};
-use crate::{Config, Handle, Hook, Replica, last_votes, read_checkpoint_for, read_key, read_network_of};
+use crate::{Config, Handle, Hook, Replica, read_checkpoint_for, read_key, read_network_of};
 
 #[derive(Clone)]
 pub enum Role {
@@ -70,7 +70,7 @@ pub fn initialize(config: &Config) -> Result<()> {
     let (data, partitions) = lock_validators_disk(config)?;
     let shown = config.data_dir.display();
     ensure!(data.is_empty()? || data.is_unused()?, "{shown} is not empty, so this is not the key's first start");
-    if let Some(path) = last_votes::find(&config.data_dir, &data.network(), &read_key(&config.key)?)? {
+    if let Some(path) = data.votes.find(&data.network(), &read_key(&config.key)?, data.network().partitions())? {
         bail!("{} has a vote of this key, so this is not its first start. Start it without `init`", path.display());
     }
     data.mark_unused(false)?;
@@ -90,7 +90,7 @@ pub fn initialize_ledger(config: &Config, name: &str) -> Result<()> {
     let chartered = network.ledger_named(name).filter(|&ledger| network.charter_id(ledger).is_some());
     let base = PartitionId::chartered(chartered.with_context(|| format!("no charter of {name} is installed"))?);
     ensure!(!data.is_empty()?, "{shown} is empty, so it may be a lost disk");
-    if let Some(path) = last_votes::find_in(&config.data_dir, &network, &read_key(&config.key)?, [base])? {
+    if let Some(path) = data.votes.find(&network, &read_key(&config.key)?, [base])? {
         bail!("{} has a vote of this key for {name}. Start it without `init`", path.display());
     }
     data.claim()?;

@@ -176,7 +176,7 @@ impl<H: Hook> Partition<H> {
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let handovers = Arc::new(DiskHandovers::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
-        let open_votes = || LastVotes::open(launcher.data.path(), &shared.network(), id);
+        let open_votes = || launcher.data.votes.open(&shared.network(), id);
         let (last_votes, stored) = launcher.validates().then(open_votes).transpose()?.unzip();
         let mut replica = open_replica(&launcher, (id, birth), &handovers, stored.unwrap_or_default(), started)?;
         let unsighted = match replica.sets().ledgers() {
@@ -455,7 +455,7 @@ impl<H: Hook> Partition<H> {
     /// Sends first, and then tells the hook. Returns whether there was anything to tell.
     fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         replica.disk_mut().check().map_err(anyhow::Error::msg)?;
-        self.last_votes.iter().try_for_each(|votes| votes.shrink(replica))?;
+        self.last_votes.iter_mut().try_for_each(|votes| votes.shrink(replica))?;
         let changed = self.peers.update(replica, &self.launcher.newest_sets, &mut tools.links);
         self.keeper.turn(replica, changed, self.started.elapsed());
         if changed {
@@ -521,7 +521,7 @@ impl<H: Hook> Partition<H> {
 
     fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) -> Result<()> {
         while let Some(letter) = self.storage.release(replica.disk_mut()) {
-            if let (Some(last_votes), Message::Vote(vote, _)) = (&self.last_votes, &letter.1) {
+            if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
                 last_votes.note(replica, vote)?;
                 self.record_log();
             }

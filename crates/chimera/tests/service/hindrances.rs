@@ -72,7 +72,9 @@ fn a_newcomer_that_has_repaired_a_partition_without_joint_blocks_does_not_count(
         let status = || serde_json::from_str(&site.get(name, "/v1/status")?.1).ok();
         eventually("the side", || status().filter(has_side));
     };
-    eventually("a vote", || site.path("data/g.votes/air+hotel+rail").metadata().ok().filter(|file| file.len() > 0));
+    let network = chimera_node::read_genesis(&site.path("genesis.json")).unwrap();
+    let side = network.combination_named("air+hotel+rail").unwrap();
+    eventually("a vote", || chimera_node::read_last_votes(&site.path("data/g"), &network, side).unwrap().pop());
     for name in ["g", "k"] {
         await_side(&site, name);
         site.stop(name);

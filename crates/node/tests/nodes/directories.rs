@@ -80,6 +80,42 @@ fn a_validator_that_is_alone_tells_an_old_copy_of_its_directory_from_the_latest(
 }
 
 #[test]
+fn the_file_that_0_5_0_kept_for_a_shared_partition_tells_them_apart_too_until_a_vote_has_replaced_it() {
+    let (mut cluster, data) = stopped();
+    let [old, latest] = ["old", "latest"].map(|name| cluster.dir.path().join(name));
+    let book = |cluster: &mut Cluster, key| {
+        [0, GATEWAY].into_iter().for_each(|number| cluster.start(number));
+        cluster.book(GATEWAY, key);
+        [GATEWAY, 0].into_iter().for_each(|number| cluster.stop(number));
+    };
+    let is_lost_on = |cluster: &mut Cluster, disk: &Path| {
+        copy(disk, &data);
+        cluster.start(0);
+        let is_lost = cluster.ask(0, BOTH, |replica| replica.is_lost(0));
+        cluster.stop(0);
+        is_lost == Some(true)
+    };
+    copy(&data, &old);
+    book(&mut cluster, "a");
+    copy(&data, &latest);
+    let folder = data.with_added_extension("votes");
+    let votes = read_last_votes(&data, &cluster.network, BOTH).unwrap();
+    std::fs::write(folder.join("hotel+rail"), chimera_types::encode(&(2u8, &votes))).unwrap();
+    ["shared.slots", "hotel", "rail"].iter().for_each(|name| std::fs::remove_file(folder.join(name)).unwrap());
+
+    std::fs::remove_dir_all(&data).unwrap();
+    assert!(initialize(&cluster.config(0)).unwrap_err().to_string().contains("hotel+rail has a vote of this key"));
+    assert!(is_lost_on(&mut cluster, &old));
+    copy(&latest, &data);
+    book(&mut cluster, "b");
+    assert!(is_lost_on(&mut cluster, &latest) && !folder.join("hotel+rail").exists());
+
+    std::fs::remove_dir_all(&data).unwrap();
+    ["hotel", "rail"].iter().for_each(|name| std::fs::remove_file(folder.join(name)).unwrap());
+    assert!(initialize(&cluster.config(0)).unwrap_err().to_string().contains("shared.slots has a vote of this key"));
+}
+
+#[test]
 fn a_validator_that_cannot_keep_its_last_votes_ends_and_does_not_start() {
     let mut cluster = Cluster::running(&[0], &[0]);
     let file = cluster.config(0).data_dir.with_added_extension("votes").join("hotel");
