@@ -5,6 +5,7 @@ idle is not, and nor is anything that happens in another partition.
 
 It gives no evidence either if its last votes show up every old disk, which then waits until the ledger has passed all
 old heights, and if it repeats only votes that it has cast. Its log also has the decision on which it came back.
+To sit out the marker's ballot in place of those heights is not enough, since it may have voted in a later one.
 
 There are two ballots, three correct validators and one that votes for anything, so two correct votes make a quorum.
 A block's name is its path from the origin. The first validator restarts once, and `m` has its marker.
@@ -26,6 +27,7 @@ class Rules(NamedTuple):
     is_old: bool
     last_votes: LastVotes = "none"
     repeats: Literal["votes", "log"] = "votes"
+    sits_out: Literal["old heights", "old heights, in two ballots", "the marker's ballot"] = "old heights"
 
 
 class Mark(NamedTuple):
@@ -88,13 +90,21 @@ def faults_of(rules: Rules) -> set[str]:
     waits_for = rules.waits_for
     # Last votes need a copy from between two 1b votes. They only prevent evidence, which lies within one ballot.
     ballots, old_blocks = (2, ("bb",)) if rules.last_votes == "none" else (1, ("b", "bb"))
+    if rules.sits_out != "old heights":
+        ballots, old_blocks = 2, ("b",)
+    # A later ballot may propose the decided block again, so that must lie above the old heights, and not just at them.
+    resumes_at = len(old_blocks[-1]) + ballots - 1
 
     def returns(s: Rejoin) -> Iterator[Voter]:
         me, *peers = s.voters
         if waits_for == "nothing here" or (waits_for == "idle peers" and set(peers) == {Voter()}):
             yield me
         for decision in quorums(v.two_as for v in peers) if waits_for == "marker" else ():
-            if decision.block in NEW_BLOCKS and (not s.is_lost or decision.height >= len(old_blocks[-1])):
+            if decision.block not in NEW_BLOCKS:
+                continue
+            if s.is_lost and rules.sits_out == "the marker's ballot":
+                yield me._replace(voted=max(me.voted, Mark(decision.ballot + 1)), lock=max(me.lock, decision))
+            elif not s.is_lost or decision.height >= resumes_at:
                 yield me._replace(voted=max(me.voted, decision), lock=max(me.lock, decision))
 
     def moves(s: Rejoin) -> Iterator[Rejoin]:
@@ -135,6 +145,8 @@ EXPECTED: list[tuple[Rules, set[str]]] = [
     (Rules("marker", is_old=False, repeats="log"), {"evidence"}),
     (Rules("marker", is_old=True, last_votes="all but a 1b of the log's last ballot"), {"evidence"}),
     (Rules("marker", is_old=True, last_votes="all"), set()),
+    (Rules("marker", is_old=True, last_votes="all", sits_out="the marker's ballot"), {"evidence"}),
+    (Rules("marker", is_old=True, last_votes="all", sits_out="old heights, in two ballots"), set()),
 ]
 
 if __name__ == "__main__":
