@@ -42,12 +42,13 @@ def metrics_of(process: Process) -> dict[str, float]:
     return {}
 
 
-def machine_counters() -> dict[str, float]:
-    """Seconds of all cores by their use, and what the network's busiest device has sent."""
+def machine_counters(is_alone: bool) -> dict[str, float]:
+    """Seconds of all cores by their use, and what the busiest device has sent: loopback, if the machine `is_alone`."""
     user, nice, system, idle, disk, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     ticks = {"busy": user + nice + system + irq + softirq, "idle": idle, "disk": disk, "stolen": stolen}
-    devices = (line.partition(":")[2].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    sent = max(devices, key=lambda device: int(device[9]))
+    lines = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    devices = (counts.split() for name, _, counts in lines if (name.strip() == "lo") == is_alone)
+    sent = max(devices, key=lambda device: int(device[9]), default=["0"] * 12)
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Udp:")
     overflows = sum(int(value) for name, value in zip(names, values, strict=True) if name.endswith("bufErrors"))
     traffic = {"bytes": int(sent[8]), "packets": int(sent[9]), "dropped": int(sent[11]) + overflows}
@@ -83,8 +84,8 @@ def thread_seconds(process: Process) -> dict[str, float]:
 class Recording:
     """Scrapes the metrics when it is made, which should be a little before the load, since that takes CPU."""
 
-    def __init__(self, machine: str, processes: list[Process]) -> None:
-        self.machine, self.processes = machine, processes
+    def __init__(self, machine: str, processes: list[Process], is_alone: bool) -> None:
+        self.machine, self.processes, self.is_alone = machine, processes, is_alone
         self.before, self.begun = self.scrape(), time.monotonic()
         self.usage: Json = {}
 
@@ -95,10 +96,10 @@ class Recording:
     def watch(self, seconds: float) -> None:
         """Measures the machine from now on, for as long as the load lasts."""
         threads_before = [thread_seconds(process) for process in self.processes]
-        began, machine_before, cpu_before = time.monotonic(), machine_counters(), process_seconds()
+        began, machine_before, cpu_before = time.monotonic(), machine_counters(self.is_alone), process_seconds()
         time.sleep(max(0, began + seconds - time.monotonic()))
         seconds = time.monotonic() - began
-        machine, cpu = gains(machine_before, machine_counters()), gains(cpu_before, process_seconds())
+        machine, cpu = gains(machine_before, machine_counters(self.is_alone)), gains(cpu_before, process_seconds())
         own: dict[int, Json] = {process.pid: {"user": 0, "kernel": 0} for process in self.processes}
         others = Counter[str]()
         for label, used in cpu.items():
