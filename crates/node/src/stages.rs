@@ -176,7 +176,11 @@ impl Track {
                 record(Stage::Execute, since(arrived));
                 self.take_entries(block, drop);
             }
-            Step::Arrived(_) | Step::Executed(_) => {}
+            // It was fetched, and is about to be relayed.
+            Step::Arrived(block) => {
+                _ = self.advance(block.header.draft.height, Progress::Built, Progress::Executed, now)
+            }
+            Step::Executed(_) => {}
             Step::Sent(block) => {
                 if self.advance(block.header.draft.height, Progress::Built, Progress::Executed, now).is_some() {
                     let (build, at) = (age(block, now), now.monotonic);
@@ -310,6 +314,13 @@ mod tests {
             (32, Step::Sent(&full)),
         ];
         assert_eq!(time(&mut Track::default(), &steps), [(Build, 4), (Queue, 15), (Queue, 8)]);
+    }
+
+    #[test]
+    fn a_relay_that_has_fetched_a_block_has_not_built_it() {
+        let block = block(1, 0, vec![batch(1)]);
+        let steps = [(500, Step::Executed(&block)), (510, Step::Arrived(&block)), (510, Step::Sent(&block))];
+        assert_eq!(time(&mut Track::default(), &steps), []);
     }
 
     #[test]
