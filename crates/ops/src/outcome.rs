@@ -209,6 +209,9 @@ parts! {
         pub holds: Vec<Hold>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub expires_ms: Option<u64>,
+        /// For a held replacement: the key of the booking that stands until it is confirmed. The two may have the same units.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub replaces: Option<String>,
         /// Until when all of it can be cancelled, if its pools had such a rule.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub cancel_until_ms: Option<u64>,
@@ -303,6 +306,10 @@ parts! {
         /// Those of the legs in this change that have a note.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub legs: Vec<LegNote>,
+        /// From the making of a held replacement to its confirmation or end: the key of the booking that it is to replace.
+        /// Units that both have were sold once, and come free only when both have ended.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub replaces: Option<String>,
         /// The key of the booking that has replaced it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub replaced_by: Option<String>,
@@ -340,6 +347,14 @@ parts! {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub to: Option<String>,
         pub moved: Vec<Lot>,
+    }
+}
+
+impl Booking {
+    /// One that holds nothing.
+    pub fn only(state: BookingState) -> Booking {
+        let (holds, expires_ms, replaces, cancel_until_ms, legs, on_revoke, terms) = Default::default();
+        Booking { state, holds, expires_ms, replaces, cancel_until_ms, legs, on_revoke, terms }
     }
 }
 

@@ -253,7 +253,9 @@ pub async fn read(ReadArgs { ledger, account, of }: ReadArgs) -> Result<ExitCode
     let ledger = ledger.map(|name| connection.ledger(&name)).transpose()?.map(|(_, name)| name);
     let partition = of.partition.map(|name| connection.partition(&name)).transpose()?.unwrap_or_default();
     let read = ReadBooking { partition, booking: of.booking, ledger, account };
-    show(&connection.send(Operation::ReadBooking(read)).await?, of.target.json)
+    let answer = connection.send(Operation::ReadBooking(read)).await?;
+    connection.advise_overlap(&answer);
+    show(&answer, of.target.json)
 }
 
 #[derive(clap::Args)]

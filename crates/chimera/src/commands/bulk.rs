@@ -33,7 +33,7 @@ fn work(operation: &Operation, network: &Network) -> u64 {
 /// what they can do in the partitions that are up.
 pub async fn send(
     client: &Client,
-    operations: impl IntoIterator<Item = Operation>,
+    operations: impl IntoIterator<Item = impl Into<Request>>,
     mut ended: impl FnMut(usize, Result<Outcome, Error>),
 ) {
     let (hasty, mut is_stalled) = (client.with_patience(Duration::from_millis(QUORUM_WAIT_MS)), false);
@@ -42,10 +42,11 @@ pub async fn send(
         while in_flight < WORK_IN_FLIGHT_MAX
             && let Some((position, operation)) = operations.next()
         {
-            let work = work(&operation, client.network());
+            let request: Request = operation.into();
+            let work = work(&request.op, client.network());
             in_flight += work;
             let (client, wait_ms) = if is_stalled { (&hasty, Some(QUORUM_WAIT_MS)) } else { (client, None) };
-            calls.push(async move { (position, work, client.send(Request { wait_ms, ..operation.into() }).await) });
+            calls.push(async move { (position, work, client.send(Request { wait_ms, ..request }).await) });
         }
         let Some((position, work, result)) = calls.next().await else { return };
         in_flight -= work;

@@ -1,11 +1,11 @@
 //! Which pools a ledger has. Its base chain lists them all, since all stock is made there. But it may have pruned a retired one
 //! on which a bundle still stands in another partition.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use chimera_ops::limits::PAGE_MAX;
+use chimera_ops::limits::{PAGE_MAX, POOL_NAME_BYTES_MAX};
 use chimera_ops::{After, Consistency, Operation, PoolCounts, Request, Search, Token, nfc};
 
 use super::ending::Undone;
@@ -13,6 +13,7 @@ use super::manifest;
 use super::output::{counted, printable, succeeded};
 use super::partitions::{Partitions, Reader};
 use super::target::{Connection, QUORUM_WAIT_MS};
+use crate::tables::look;
 
 const NAMES_SHOWN_MAX: usize = 20;
 
@@ -110,6 +111,33 @@ pub async fn unlisted<'a>(
         }
     }
     Ok(names)
+}
+
+/// For those of these new names that have the [`look`] of one of the ledger's pools, that pool. It skips the pools whose
+/// beginning looks like none of theirs.
+pub async fn lookalikes<'a>(
+    connection: &Connection,
+    ledger: &str,
+    names: &BTreeSet<&'a str>,
+) -> Result<BTreeMap<&'a str, String>> {
+    let (wanted, mut found) = (BTreeMap::from_iter(names.iter().map(|&name| (look(name), name))), BTreeMap::new());
+    if wanted.is_empty() {
+        return Ok(found);
+    }
+    let begins_none = |beginning: &&str| {
+        let beginning = look(beginning);
+        wanted.range(beginning.clone()..).next().is_none_or(|(next, _)| !next.starts_with(&*beginning))
+    };
+    let prefix = connection.limits(ledger).await?.prefix;
+    let mut pages = Pages::new(connection, ledger, ledger, Search { prefix, retired: true, ..Search::default() });
+    loop {
+        let page = pages.next().await?;
+        found.extend(page.iter().filter_map(|pool| Some((*wanted.get(&*look(pool))?, pool.clone()))));
+        let Some(last) = &pages.search.cursor else { return Ok(found) };
+        let stray = last.char_indices().map(|(at, _)| &last[..at]).find(begins_none);
+        let past = stray.map(|beginning| format!("{beginning}{}", char::MAX));
+        pages.search.cursor = pages.search.cursor.take().max(past.filter(|past| past.len() <= POOL_NAME_BYTES_MAX));
+    }
 }
 
 /// The names, in NFC, that the ledger has no pool for, retired or not.

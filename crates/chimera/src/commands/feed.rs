@@ -6,7 +6,7 @@ use chimera_ops::{Amendment, Change, Consistency, Feed, Lot, Movement, Operation
 
 use super::catalog::following;
 use super::ending::TurnedAway;
-use super::output::{hold_line, pool_and_units, print_json, printable, pruned, succeeded, time, words};
+use super::output::{as_change_of, hold_line, pool_and_units, print_json, printable, pruned, succeeded, time, words};
 use super::target::{Accept, Target};
 use super::whereabouts::cannot_read;
 
@@ -45,7 +45,12 @@ pub async fn run(Args { partition, ledger, cursor, follow, accept, target }: Arg
             // Any page may be the last, and only a `latest` one vouches that no committed change comes after it.
             request.consistency = Some(Consistency::Latest);
         }
-        let page = connection.send(request).await.and_then(succeeded).with_context(|| match &feed.cursor {
+        let answer = connection.send(request).await;
+        answer
+            .iter()
+            .filter(|page| !follow && page.more != Some(true))
+            .for_each(|last| connection.advise_overlap(last));
+        let page = answer.and_then(succeeded).with_context(|| match &feed.cursor {
             Some(cursor) => format!("the feed stopped at --cursor {}", printable(cursor)),
             None => "the feed did not start".into(),
         })?;
@@ -87,6 +92,7 @@ fn describe_change(
         state,
         holds,
         released,
+        replaces,
         replaced_by,
         revoked_by,
         amended,
@@ -112,7 +118,8 @@ fn describe_change(
         None => (format!("is {}", words(state)), holds),
     };
     let holds: String = holds.iter().map(|hold| hold_line(hold) + "\n").collect();
-    format!("{}: {} of {} {deed}\n{holds}", place(partition, *height), printable(booking), printable(account))
+    let (place, change) = (place(partition, *height), as_change_of(replaces));
+    format!("{place}: {} of {}{change} {deed}\n{holds}", printable(booking), printable(account))
 }
 
 fn describe_move(Movement { partition, height, key, to, moved }: &Movement) -> String {

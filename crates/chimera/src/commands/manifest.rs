@@ -2,16 +2,20 @@
 //!
 //! A list of bookings needs every ledger of its partition, and a count of units only the pools' own. So the units are
 //! counted first, and a partition that has none booked isn't asked for more.
+//!
+//! Guests arrive even if a partner is dead. No change is committed without the pools' ledger, so a list that follows its count
+//! misses none: what that ledger can't vouch for alone is `pending` there.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{ListBookings, Listed, Operation, PoolCounts, Request, Search, UnitList};
+use chimera_ops::{ListBookings, Listed, Operation, Outcome, PoolCounts, Request, Search, Token, UnitList};
 
 use super::bulk::POOLS_PER_CHUNK_MAX;
 use super::catalog::{self, following};
-use super::output::{counted, hold_line, note_line, print_json, printable, succeeded, words};
+use super::output::{as_change_of, counted, hold_line, note_line, print_json, printable, succeeded, words};
 use super::partitions::{Partitions, Reader};
 use super::target::{Accept, Connection, QUORUM_WAIT_MS, Target};
 
@@ -47,6 +51,14 @@ pub enum Names {
     Known,
 }
 
+/// Whether a list will do that only the pools' own ledger has confirmed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Partners {
+    MayBeDark,
+    /// Its bookings are to be changed, which needs every ledger.
+    MustAnswer,
+}
+
 /// As JSON each booking is a line.
 pub async fn print(connection: &Connection, list: (ListBookings, Names), json: bool) -> Result<()> {
     let print_one = |listed: Listed| {
@@ -54,12 +66,13 @@ pub async fn print(connection: &Connection, list: (ListBookings, Names), json: b
             return print_json(&listed);
         }
         let Listed { account, booking, partition, details, .. } = &listed;
-        println!("{} of {} is {} in {partition}", printable(booking), printable(account), words(details.state));
+        let (change, state) = (as_change_of(&details.replaces), words(details.state));
+        println!("{} of {}{change} is {state} in {partition}", printable(booking), printable(account));
         details.holds.iter().for_each(|hold| println!("{}", hold_line(hold)));
         details.legs.iter().for_each(|note| println!("{}", note_line(note)));
         Ok(())
     };
-    let total = visit(connection, list, print_one).await?;
+    let total = visit(connection, list, Partners::MayBeDark, print_one).await?;
     if !json {
         println!("{}", counted(total, "booking"));
     }
@@ -70,6 +83,7 @@ pub async fn print(connection: &Connection, list: (ListBookings, Names), json: b
 pub async fn visit(
     connection: &Connection,
     (list, names): (ListBookings, Names),
+    partners: Partners,
     mut show: impl FnMut(Listed) -> Result<()>,
 ) -> Result<usize> {
     let ListBookings { ledger, pools, units, partition, .. } = &list;
@@ -88,34 +102,45 @@ pub async fn visit(
         Partitions::of(connection, ledger, partition.as_deref(), (Reader::Operator, &pools[0])).await?;
     // Where nothing is booked no list is sent, so nothing else would check the units.
     Operation::ListBookings(list_of(None, &pools[..1])).validate()?;
-    let counts = partitions.read(async |partition| count(connection, ledger, partition, pools).await).await;
+    let counts = partitions.read(async |partition| count_with_token(connection, ledger, partition, pools).await).await;
     if names == Names::Unchecked {
-        catalog::ensure_counted_or_known(connection, ledger, pools, counts.iter().flat_map(|(_, counts)| counts))
+        catalog::ensure_counted_or_known(connection, ledger, pools, counts.iter().flat_map(|(_, (counts, _))| counts))
             .await?;
     }
 
     let mut total = 0;
-    for (partition, counts) in counts {
+    for (partition, (counts, token)) in counts {
         let booked = Vec::from_iter(counts.into_iter().filter(|of| of.booked + of.pending > 0).map(|of| of.pool));
-        let mut seen = BTreeSet::new();
+        let (enough, mut reading) = (token.as_ref().filter(|_| partners == Partners::MayBeDark), Default::default());
         for pools in booked.chunks(POOLS_PER_CHUNK_MAX) {
-            if let Err(error) = visit_pages(connection, list_of(Some(&partition), pools), &mut seen, &mut show).await {
+            if let Err(error) =
+                visit_pages(connection, (list_of(Some(&partition), pools), enough), &mut reading, &mut show).await
+            {
                 partitions.miss(&partition, error);
                 break;
             }
         }
-        total += seen.len();
+        total += reading.1.len();
     }
     partitions.ensure_all_read(connection.operator(ledger)).await.map(|()| total)
 }
 
-/// Only the first page waits for a quorum.
 pub async fn count(
     connection: &Connection,
     ledger: &str,
     partition: &str,
     pools: &[String],
 ) -> Result<Vec<PoolCounts>> {
+    Ok(count_with_token(connection, ledger, partition, pools).await?.0)
+}
+
+/// Only the first page waits for a quorum.
+async fn count_with_token(
+    connection: &Connection,
+    ledger: &str,
+    partition: &str,
+    pools: &[String],
+) -> Result<(Vec<PoolCounts>, Option<Token>)> {
     let (mut counts, mut token) = (Vec::new(), None);
     for pools in pools.chunks(POOLS_PER_CHUNK_MAX) {
         let (partition, ledger, pools) = (partition.into(), ledger.to_owned(), pools.to_vec());
@@ -130,22 +155,44 @@ pub async fn count(
             }
         }
     }
-    Ok(counts)
+    Ok((counts, token))
 }
 
-/// Passes over the accounts' bookings that are `seen`. Only the first page waits for the quorums.
+/// The first page of a list, if every ledger of its partition answers soon.
+async fn first_page(connection: &Connection, list: &ListBookings) -> Result<Option<Outcome>> {
+    let hasty = connection.with_patience(Duration::from_millis(QUORUM_WAIT_MS));
+    let read = Operation::ListBookings(list.clone());
+    let page = hasty.send(Request { wait_ms: Some(QUORUM_WAIT_MS), ..read.into() }).await?;
+    let is_dark = page.error.as_ref().is_some_and(|error| error.code.is_transient());
+    (!is_dark).then(|| succeeded(page)).transpose()
+}
+
+/// Passes over the accounts' bookings that are `seen`. Only the first page waits for the quorums. If it need not, the count's
+/// token is `enough`.
 async fn visit_pages(
     connection: &Connection,
-    mut list: ListBookings,
-    seen: &mut BTreeSet<(String, String)>,
+    (mut list, enough): (ListBookings, Option<&Token>),
+    (token, seen): &mut (Option<Token>, BTreeSet<(String, String)>),
     show: &mut impl FnMut(Listed) -> Result<()>,
 ) -> Result<()> {
-    let mut token = None;
+    let mut first = None;
+    if token.is_none() && enough.is_some() {
+        first = first_page(connection, &list).await?;
+        if first.is_none() {
+            let (partition, ledger) = (list.partition.as_deref().unwrap_or_default(), &list.ledger);
+            eprintln!("Not every ledger of {partition} answers, so its list has what {ledger} has decided.");
+            *token = enough.cloned();
+        }
+    }
     loop {
-        let page = succeeded(connection.send(following(token.as_ref(), Operation::ListBookings(list.clone()))).await?)?;
+        let read = following(token.as_ref(), Operation::ListBookings(list.clone()));
+        let page = match first.take() {
+            Some(page) => page,
+            None => succeeded(connection.send(read).await?)?,
+        };
         let is_new = |listed: &Listed| seen.insert((listed.account.clone(), listed.booking.clone()));
         page.bookings.into_iter().flatten().filter(is_new).try_for_each(&mut *show)?;
-        (list.cursor, token) = (page.next, page.token);
+        (list.cursor, *token) = (page.next, page.token);
         if list.cursor.is_none() {
             return Ok(());
         }

@@ -11,6 +11,7 @@ pub mod charters;
 pub mod control;
 mod departures;
 pub mod directory;
+mod elsewhere;
 pub mod ending;
 pub mod feed;
 pub mod items;

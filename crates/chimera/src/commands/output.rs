@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Error, Result, anyhow};
-use chimera_ops::{Assurance, ErrorCode, Hold, LegNote, Outcome, Reason, Status, Turnover, Units};
+use chimera_ops::{Assurance, Booking, ErrorCode, Hold, LegNote, Outcome, Reason, Status, Turnover, Units};
 use serde::Serialize;
 
 pub use super::ending::{EXIT_PENDING, EXIT_REFUSED};
@@ -121,8 +121,10 @@ pub fn headline(outcome: &Outcome) -> String {
             None => "the gateway gave no reason".into(),
         },
         Status::Ok => match &outcome.booking {
-            Some(booking) if partition.is_empty() => format!("The booking is {}", words(booking.state)),
-            Some(booking) => format!("The booking is {} in {}", words(booking.state), printable(partition)),
+            Some(Booking { state, replaces, .. }) => {
+                let place = if partition.is_empty() { String::new() } else { format!(" in {}", printable(partition)) };
+                format!("The booking{} is {}{place}", as_change_of(replaces), words(state))
+            }
             None => format!("Read at height {}", outcome.height.unwrap_or(0)),
         },
     }
@@ -163,6 +165,11 @@ pub fn pool_and_units(pool: &str, units: &Units) -> String {
 
 pub fn hold_line(Hold { ledger, pool, units, .. }: &Hold) -> String {
     format!("  {ledger}: {}", pool_and_units(pool, &units.iter().copied().collect()))
+}
+
+/// What follows the name of a held replacement, whose units may be those of its original too.
+pub fn as_change_of(original: &Option<String>) -> String {
+    original.iter().map(|key| format!(", a change of {},", printable(key))).collect()
 }
 
 pub fn note_line(LegNote { leg, mark, terms }: &LegNote) -> String {

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
+use super::elsewhere::{self, Lack};
 use super::ending::Undone;
 use super::output::{UNSETTLED, counted, failure, print_json, show};
 use super::target::{Connection, part_key};
@@ -17,7 +18,8 @@ use super::target::{Connection, part_key};
 /// What several operations took together.
 #[derive(Default)]
 pub struct Total {
-    pub pools: BTreeSet<String>,
+    /// How many units each gave.
+    pub pools: BTreeMap<String, usize>,
     pub units: usize,
     pub unsettled: bool,
     /// What the user gave as `--count`.
@@ -31,7 +33,7 @@ impl Total {
     }
 
     pub fn add_lot(&mut self, pool: &str, units: usize) {
-        self.pools.insert(pool.into());
+        *self.pools.entry(pool.into()).or_default() += units;
         self.units += units;
     }
 
@@ -156,25 +158,35 @@ pub async fn release(
     let (key, is_filled) = (key.clone(), |outcome: &Outcome| {
         until_empty && outcome.holds.first().is_some_and(|hold| hold.units.len() == most)
     });
-    // The ledger passes over an unknown pool if it knows another. It is asked afterwards, so that no read holds up the write.
-    let mut untouched = BTreeSet::from_iter(pools.iter().map(|pool| nfc(pool).into_owned()));
-    let check = async |untouched: BTreeSet<String>| {
-        catalog::ensure_known(connection, &ledger, &Vec::from_iter(untouched)).await.context("the other pools are done")
+    let pools = Vec::from_iter(pools.iter().map(|pool| nfc(pool).into_owned()));
+    let conclude = async |total: &Total, refusals: &[Outcome]| {
+        // A move needn't find all that it asks for, since its units stay on sale either way.
+        let matters = matches!(whole, Operation::Withdraw(_)) || total.units == 0;
+        let is_short = |pool: &&String| until_empty || total.pools.get(*pool).is_none_or(|&units| units < most);
+        if matters && refusals.iter().all(found_none) {
+            tell_of_others(connection, &whole, pools.iter().filter(is_short).cloned().collect()).await;
+        }
+        // The ledger passes over an unknown pool if it knows another. It is asked afterwards, so that no read holds up the write.
+        let untouched =
+            Vec::from_iter(pools.iter().filter(|pool| total.units > 0 && !total.pools.contains_key(*pool)).cloned());
+        catalog::ensure_known(connection, &ledger, &untouched).await.context("the other pools are done")
     };
+    let (mut total, mut refusals) = (Total { count, ..Total::default() }, Vec::new());
     if let [only] = &parts[..] {
         let outcome = connection.send(only.clone()).await?;
         if outcome.more != Some(true) && !is_filled(&outcome) {
             let code = show(&outcome, json)?;
             if outcome.status == Status::Committed {
-                outcome.holds.iter().for_each(|hold| _ = untouched.remove(&hold.pool));
-                check(untouched).await?;
+                total.add(&outcome);
+                conclude(&total, &[]).await?;
                 ensure_none_left(outcome.unsettled, count)?;
+            } else if outcome.status == Status::Refused {
+                conclude(&total, &[outcome]).await?;
             }
             return Ok(code);
         }
     }
     // A part that was sent above is answered again with the same outcome.
-    let (mut total, mut refusals) = (Total { count, ..Total::default() }, Vec::new());
     for round in 1.. {
         let mut may_have_more = false;
         let sent = send_parts(connection, parts.clone(), |outcome| {
@@ -187,12 +199,30 @@ pub async fn release(
         }
         *parts_of(&mut parts[0]).0 = part_key(&key, '+', round);
     }
-    if let Some(refusal) = refusals.first().filter(|_| total.units == 0) {
-        return show(refusal, json);
+    let code = match refusals.first().filter(|_| total.units == 0) {
+        Some(refusal) => show(refusal, json)?,
+        None => total.report(&whole, json)?,
+    };
+    conclude(&total, &refusals).await?;
+    if total.units > 0 {
+        ensure_none_barred(&refusals)?;
     }
-    let code = total.report(&whole, json)?;
-    check(&untouched - &total.pools).await?;
-    ensure_none_barred(&refusals).map(|()| code)
+    Ok(code)
+}
+
+/// Says where the `pools` that gave less than was asked have more.
+async fn tell_of_others(connection: &Connection, op: &Operation, pools: Vec<String>) {
+    let (ledger, units, here, advice) = match op {
+        Operation::Move(Move { ledger, units, from, to, .. }) => {
+            (ledger, units, [&**from, to], "To move those, give their partition as --from.")
+        }
+        Operation::Withdraw(Withdraw { ledger, units, partition, .. }) => {
+            (ledger, units, [&**partition; 2], "To withdraw those, give their --partition, under a new key.")
+        }
+        _ => unreachable!("only moves and withdrawals release units"),
+    };
+    let units = units.as_ref().and_then(|units| units.parse().ok());
+    elsewhere::tell(connection, Lack { ledger, pools, units, here: &here }, advice).await
 }
 
 /// Shows every outcome to `done`, since a refusal too says how many pages there are and what is unsettled. Returns the refusals.
@@ -209,11 +239,13 @@ pub async fn send_parts(
     send_all(connection, Vec::from_iter(parts), note).await.map(|()| refusals)
 }
 
+/// Whether a refusal only says that its partition had too few units free.
+pub fn found_none(refusal: &Outcome) -> bool {
+    matches!(refusal.reason, Some(Reason::SoldOut | Reason::UnitUnavailable | Reason::UnknownPool))
+}
+
 /// A refusal which only says that nothing was free is no failure.
 pub fn ensure_none_barred(refusals: &[Outcome]) -> Result<()> {
-    let found_none = |refusal: &&Outcome| {
-        matches!(refusal.reason, Some(Reason::SoldOut | Reason::UnitUnavailable | Reason::UnknownPool))
-    };
     match refusals.iter().find(|refusal| !found_none(refusal)) {
         Some(refusal) => Err(failure(refusal).context("some free units are left")),
         None => Ok(()),

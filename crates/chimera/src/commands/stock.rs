@@ -9,24 +9,25 @@
 //! of a pool that exists are judged before its rules are sent.
 
 mod finding;
+mod rules;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use chimera_ops::limits::SIDES_MAX;
-use chimera_ops::{Operation, Outcome, Reason, SetRules, Status, Stock, Units};
-use chimera_types::{Hash, LedgerId, Network, PartitionId, encode};
+use chimera_ops::{Operation, Outcome, Reason, Status, Stock, Units};
+use chimera_types::{Hash, LedgerId, Network, PartitionId};
 use serde::Serialize;
 
 use super::bulk::{self, POOLS_PER_CHUNK_MAX};
 use super::catalog;
 use super::departures::Withdrawals;
 use super::ending::{Undone, is_pending};
-use super::output::{counted, failure, is_other_body, print_json, succeeded};
-use super::target::{Connection, Target, random_key};
+use super::output::{counted, failure, is_other_body, print_json};
+use super::target::{Connection, Target};
 use crate::progress::{self, Progress};
-use crate::tables::{Columns, StockRow, parse_inventory};
+use crate::tables::{Columns, StockRow, lookalike_problem, parse_inventory};
 
 const FAILURES_SHOWN_MAX: usize = 100;
 
@@ -42,6 +43,9 @@ pub enum Command {
         /// Puts all of a row's units on sale that the ledger lacks, even if they were withdrawn
         #[arg(long)]
         restock: bool,
+        /// Puts the file's rules in force also in the pools to which it adds no units
+        #[arg(long)]
+        set_rules: bool,
         #[command(flatten)]
         columns: Columns,
         #[command(flatten)]
@@ -63,6 +67,8 @@ pub struct Summary {
     units: usize,
     loaded: usize,
     already_loaded: usize,
+    /// How many pools had other rules than the file's, and have those now.
+    rules_changed: usize,
     /// By row.
     failed: BTreeMap<usize, String>,
     /// Some of those are not merely pending.
@@ -70,14 +76,14 @@ pub struct Summary {
     hopeless: bool,
 }
 
-pub async fn run(Command::Import { file, dry_run, restock, columns, target }: Command) -> Result<()> {
+pub async fn run(Command::Import { file, dry_run, restock, set_rules, columns, target }: Command) -> Result<()> {
     let withdrawn = if restock { Withdrawn::Restock } else { Withdrawn::Report };
     let source = columns.read(&file)?;
     let summary = if dry_run {
         Summary::of(&parse_inventory(&source, &*target.grown_network().await?)?)
     } else {
         let connection = target.connect().await?;
-        load(&connection, &parse_inventory(&source, &connection.network)?, withdrawn).await
+        load(&connection, &parse_inventory(&source, &connection.network)?, withdrawn, set_rules).await
     };
     let Summary { loaded, already_loaded, .. } = summary;
     let (rows, units) = (counted(summary.rows, "row"), counted(summary.units, "unit"));
@@ -85,6 +91,9 @@ pub async fn run(Command::Import { file, dry_run, restock, columns, target }: Co
         (true, _) => print_json(&summary)?,
         (false, true) => println!("The file is sound: {rows}, with {units}. Nothing was loaded."),
         (false, false) => println!("{rows}: {loaded} loaded, {already_loaded} already there."),
+    }
+    if summary.rules_changed > 0 && !target.json {
+        println!("The file's rules have replaced those of {}.", counted(summary.rules_changed, "pool"));
     }
     summary.ensure_complete()
 }
@@ -110,10 +119,10 @@ impl Summary {
     }
 }
 
-/// `rows` are sorted as [`parse_inventory`] leaves them.
-pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn) -> Summary {
+/// `rows` are sorted as [`parse_inventory`] leaves them. With `sets_rules`, a pool gets their rules even if it gets no stock.
+pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn, sets_rules: bool) -> Summary {
     let bar = progress::bar("Stocking rows", rows.len());
-    let mut import = Import { connection, summary: Summary::of(rows), bar, shared: BTreeSet::new() };
+    let mut import = Import { connection, summary: Summary::of(rows), bar, sets_rules, shared: BTreeSet::new() };
     for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
         let already_loaded = import.summary.already_loaded;
         if let Err(error) = import.load_ledger(rows[0].ledger, rows, withdrawn).await {
@@ -147,6 +156,7 @@ struct Import<'a> {
     connection: &'a Connection,
     summary: Summary,
     bar: Progress,
+    sets_rules: bool,
     /// The pools that reads have shown to be shared.
     shared: BTreeSet<String>,
 }
@@ -166,10 +176,11 @@ impl Import<'_> {
 
         let (retired, rows): (Rows, Rows) = rows.iter().partition(|row| retired.contains(&*row.pool));
         self.settle_retired(&retired, withdrawn);
+        let rows = self.fail_lookalikes(name, rows, &existing).await?;
 
-        let mut ruled = BTreeSet::from_iter(rows.iter().filter(|row| row.rules().is_some()).map(|row| &*row.pool));
+        let mut differing = self.find_differing(name, &rows, &existing).await?;
         let (early, mut others): (Rows, Rows) =
-            rows.iter().copied().partition(|row| ruled.contains(&*row.pool) && existing.contains(&*row.pool));
+            rows.iter().copied().partition(|row| differing.contains_key(&*row.pool));
         let was_withdrawn = |row: &StockRow| past.among(&row.pool, &row.units).is_some();
         let mut lacking = self.find_absent(ledger, early.iter().copied().map(whole).collect()).await;
         if !lacking.is_empty() {
@@ -189,19 +200,42 @@ impl Import<'_> {
         };
         others.retain(|row| goes_on(row));
         to_restock.retain(|(row, _)| goes_on(row));
-        ruled.retain(|pool| !failed.contains_key(pool));
-        let with_rules = || rows.iter().copied().filter(|row| ruled.contains(&*row.pool));
-        self.set_rules(ledger, with_rules()).await.context("only some of the file's rules may have been set")?;
+        differing.retain(|pool, _| !failed.contains_key(pool));
+        if !self.sets_rules {
+            let growing =
+                BTreeSet::from_iter(others.iter().chain(to_restock.iter().map(|(row, _)| row)).map(|row| &*row.pool));
+            self.leave_rules(differing.extract_if(.., |pool, _| !growing.contains(pool)).collect(), withdrawn);
+        }
+        let gets_rules = |row: &&StockRow| !existing.contains(&*row.pool) || differing.contains_key(&*row.pool);
+        let set = self.set_rules(ledger, rows.iter().copied().filter(gets_rules)).await;
+        set.context("only some of the file's rules may have been set")?;
+        self.summary.rules_changed += differing.len();
 
         let (set_aside, others): (Rows, Rows) = others.into_iter().partition(|row| was_withdrawn(row));
         let mut lacking = self.stock_all(ledger, &others, withdrawn).await;
         lacking.extend(set_aside.into_iter().map(whole));
         to_restock.extend(self.judge(ledger, lacking, &past, withdrawn).await);
         self.restock_parts(to_restock).await;
-        for row in with_rules().filter(|row| existing.contains(&*row.pool)) {
+        for row in early.iter().filter(|row| differing.contains_key(&*row.pool)) {
             self.summary.failed.entry(row.number).and_modify(|why| *why += "; the pool has the file's rules now");
         }
         Ok(())
+    }
+
+    /// Fails the rows whose new pool could be taken for one that the ledger has, and returns the others.
+    async fn fail_lookalikes<'r>(
+        &mut self,
+        ledger: &str,
+        mut rows: Rows<'r>,
+        existing: &BTreeSet<&str>,
+    ) -> Result<Rows<'r>> {
+        let mut new = BTreeSet::from_iter(rows.iter().map(|row| &*row.pool).filter(|pool| !existing.contains(pool)));
+        rows.iter().filter(|row| row.is_exact).for_each(|row| _ = new.remove(&*row.pool));
+        let lookalikes = catalog::lookalikes(self.connection, ledger, &new).await?;
+        for row in rows.extract_if(.., |row| lookalikes.contains_key(&*row.pool)) {
+            self.fail(&[row], &anyhow!(lookalike_problem(&row.pool, "the ledger's", &lookalikes[&*row.pool])));
+        }
+        Ok(rows)
     }
 
     /// Fails the rows that the ledger would refuse for their partition.
@@ -304,31 +338,13 @@ impl Import<'_> {
         if parts.is_empty() {
             return;
         }
-        let Summary { mut failed, hopeless, .. } = Box::pin(load(self.connection, &parts, Withdrawn::Restock)).await;
+        let Summary { mut failed, hopeless, .. } =
+            Box::pin(load(self.connection, &parts, Withdrawn::Restock, false)).await;
         // A row counts once, however many parts it took.
         self.succeed(parts.chunk_by(|a, b| a.number == b.number).count() - failed.len(), true);
         self.bar.inc(failed.len() as u64);
         self.summary.failed.append(&mut failed);
         self.summary.hopeless |= hopeless;
-    }
-
-    /// The keys are new each time, since the pools may have had other rules meanwhile.
-    async fn set_rules(&self, ledger: LedgerId, rows: impl Iterator<Item = &StockRow>) -> Result<()> {
-        let mut alike = BTreeMap::new();
-        for (row, rules) in rows.filter_map(|row| Some((row, row.rules()?))) {
-            alike.entry(encode(&rules)).or_insert((rules, Vec::new())).1.push(row.pool.clone());
-        }
-        let (ledger, mut operations) = (&self.connection.network.ledger(ledger).name, Vec::new());
-        for (rules, pools) in alike.into_values() {
-            for pools in pools.chunks(POOLS_PER_CHUNK_MAX).map(<[_]>::to_vec) {
-                let (key, ledger, rules) = (random_key()?, ledger.clone(), rules.clone());
-                operations.push(Operation::SetRules(SetRules { key, ledger, pools, rules, merge: true, create: true }));
-            }
-        }
-        let mut refusal = None;
-        let note = |outcome: Outcome| refusal = refusal.take().or(succeeded(outcome).err());
-        bulk::write(self.connection, "Setting rules", operations, note).await?;
-        refusal.map_or(Ok(()), Err)
     }
 
     async fn stock<'r>(&mut self, ledger: LedgerId, chunks: Vec<Rows<'r>>, salt: &str) -> Sorted<'r> {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chimera_client::{Client, Config, Error, Verifier};
 use chimera_gateway::status::{PartitionStatus, Status};
 use chimera_localnet::Manifest;
-use chimera_ops::{Assurance, Outcome, Request};
+use chimera_ops::{Assurance, ErrorCode, Outcome, Request};
 use chimera_types::{LedgerId, Network, Sets};
 use futures_util::future::select_ok;
 
@@ -225,6 +225,20 @@ impl Connection {
 
     pub fn accepting(self, Accept { accept_overlap }: Accept) -> Connection {
         Connection { assurance: accept_overlap.then_some(Assurance::Overlap), ..self }
+    }
+
+    /// A read of bookings needs every ledger of their partition, unless its command is told that one will do.
+    pub fn advise_overlap(&self, answer: &Outcome) {
+        let is_unavailable = answer.error.as_ref().is_some_and(|error| error.code == ErrorCode::PartitionUnavailable);
+        if self.assurance.is_none() && (is_unavailable || !answer.passed_over.is_empty()) {
+            eprintln!("Note: while a partner is dark, --accept-overlap shows what the other ledgers know.");
+        }
+    }
+
+    pub fn with_patience(&self, patience: Duration) -> Connection {
+        let operators = self.operators.iter().map(|(ledger, own)| (ledger.clone(), own.with_patience(patience)));
+        let (client, config) = (self.client.with_patience(patience), Config { patience, ..self.config.clone() });
+        Connection { client, config, operators: operators.collect(), ..self.clone() }
     }
 
     /// A client of one process, which gives up at the first failure.

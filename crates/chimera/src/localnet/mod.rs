@@ -161,7 +161,7 @@ impl Up {
         supervisor.ready().await?;
         if let Some(rows) = rows {
             let connection = Connection::to_localnet(supervisor.manifest())?;
-            stock::load(&connection, &rows, stock::Withdrawn::Ignore).await.ensure_complete()?;
+            stock::load(&connection, &rows, stock::Withdrawn::Ignore, false).await.ensure_complete()?;
         }
         Ok(Running { supervisor, _lock: lock })
     }

@@ -1,9 +1,12 @@
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::{POOL_NAME_BYTES_MAX, RANGES_MAX};
 use chimera_ops::{Lot, NamedRules, Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
+use super::looks::{look, lookalike_problem};
 use super::quotes::CURLY_OPENERS;
 use super::reader::Problems;
 use super::rules::{RuleCells, RuleColumns};
@@ -41,6 +44,8 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
     pub number: usize,
     pub ledger: L,
     pub pool: String,
+    /// The pool is a JSON string, and so is meant as it is spelled.
+    pub is_exact: bool,
     pub units: Units,
     pub partition: P,
     /// A pool's first row has what all of its rows say of its rules, if they say anything.
@@ -106,7 +111,8 @@ fn parse_rows<L: Ord, P>(
     let closed_by = table.column(CLOSED_BY);
     let (mut rows, mut problems) = table.parse(|row| {
         let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
-        let pool: String = match encoding.map_or("", |column| row.cell(column)) {
+        let encoding = encoding.map_or("", |column| row.cell(column));
+        let pool: String = match encoding {
             "" => pool.into(),
             "json" => serde_json::from_str(pool).context("the pool is not a JSON string")?,
             other => bail!("{ENCODING} is {other:?}; write json, or nothing"),
@@ -127,6 +133,7 @@ fn parse_rows<L: Ord, P>(
             number: row.number,
             ledger,
             pool,
+            is_exact: !encoding.is_empty(),
             units: parse_units(units)?,
             partition,
             rules: rules.parse(row)?,
@@ -140,6 +147,9 @@ fn parse_rows<L: Ord, P>(
         note_overlaps(pool, &mut problems);
         gather_rules(pool, &mut problems);
     }
+    if step == Step::Import {
+        note_lookalikes(&rows, &mut problems);
+    }
     problems.finish()?;
     Ok(rows)
 }
@@ -149,6 +159,16 @@ fn gather_rules<L, P>(rows: &mut [StockRow<L, P>], problems: &mut Problems) {
     for (number, cells) in others.iter_mut().filter_map(|row| Some((row.number, row.rules.take()?))) {
         if let Err(problem) = first.rules.get_or_insert_default().merge(&cells) {
             problems.note(number, problem);
+        }
+    }
+}
+
+fn note_lookalikes<L: Ord, P>(rows: &[StockRow<L, P>], problems: &mut Problems) {
+    let mut by_look = BTreeMap::new();
+    for row in rows.iter().filter(|row| !row.is_exact) {
+        let first: &StockRow<L, P> = by_look.entry((&row.ledger, look(&row.pool))).or_insert(row);
+        if first.pool != row.pool {
+            problems.note(row.number, lookalike_problem(&row.pool, &format!("row {}'s", first.number), &first.pool));
         }
     }
 }
@@ -187,8 +207,11 @@ pub fn write_closed_inventory(network: &Network, ledger: &str, sections: &[Secti
 fn write_sections(network: &Network, ledger: &str, sections: &[Section], are_closed: bool) -> Result<Vec<u8>> {
     let lots =
         || sections.iter().flat_map(|&(step, lots)| lots.iter().map(move |(partition, lot)| (step, partition, lot)));
-    let is_plain =
-        |pool: &str| pool == pool.trim() && !pool.contains(char::is_control) && !pool.starts_with(CURLY_OPENERS);
+    let by_look = BTreeMap::from_iter(lots().map(|(.., lot)| (look(&lot.pool), &lot.pool)));
+    let is_plain = |pool: &str| {
+        (pool == pool.trim() && !pool.contains(char::is_control) && !pool.starts_with(CURLY_OPENERS))
+            && (by_look[&*look(pool)] == pool)
+    };
     let width = COLUMNS.len()
         + match are_closed {
             true => 3,

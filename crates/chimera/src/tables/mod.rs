@@ -1,6 +1,7 @@
 //! The CSV files that people write: networks, round trips and inventory.
 
 mod inventory;
+mod looks;
 mod quotes;
 mod reader;
 mod round_trips;
@@ -8,6 +9,7 @@ mod rules;
 mod topology;
 
 pub use inventory::*;
+pub use looks::{look, lookalike_problem};
 pub use reader::{Columns, Source};
 pub use round_trips::*;
 pub use rules::parse_time_ms;

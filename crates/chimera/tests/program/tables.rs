@@ -243,7 +243,7 @@ fn a_rule_is_never_dropped_or_read_in_another_unit() {
 
 #[test]
 fn a_written_inventory_is_read_as_it_was() {
-    let pools = [" ", " Room", "\"Room\"", "Room", "Room ", "a\nb,c,d,e", "“B”"];
+    let pools = [" ", " Room", "\"Room\"", "Room", "Room ", "a\nb,c,d,e", "x y", "x\u{a0}y", "“B”"];
     let lots = pools.map(|pool| {
         (
             chimera_types::PartitionId::listed(0),
@@ -269,4 +269,30 @@ fn a_row_that_is_only_for_one_command_is_passed_over_by_the_other() {
     assert_eq!([Step::Import, Step::Reopen].map(units), [["0-1", "2-3"], ["0-1", "4-5"]]);
     let error = inventory(b"ledger,pool,units,partition,only_for\nhotel,Room,0-1,hotel,stock").unwrap_err();
     assert!(error.contains("write import, reopen or nothing"), "{error}");
+}
+
+#[test]
+fn two_names_that_look_the_same_are_an_error_unless_one_is_a_json_string() {
+    let with = |other: &str, encoding| {
+        let rows = format!("hotel,L'Été 2/07-14,0-9,hotel\nhotel,{other},0-9,hotel,{encoding}");
+        inventory(format!("ledger,pool,units,partition,pool_encoding\n{rows}").as_bytes())
+    };
+    for lookalike in [
+        "L'Été\u{a0}2/07-14",
+        "L'Été\u{202f}2/07-14",
+        "L'Été  2/07-14",
+        "L'Été\t2/07-14",
+        "\u{feff}L'Été 2/07-14\u{200b}",
+        "L'É\u{ad}té 2/\u{200e}07-14",
+        "L’Été 2/07-14",
+        "L'Été ２/07–14",
+    ] {
+        let error = with(lookalike, "").unwrap_err();
+        assert!(error.contains("has 1 error") && error.contains("looks like row"), "{error}");
+        let as_json = format!("\"\"{}\"\"", serde_json::to_string(lookalike).unwrap());
+        assert_eq!(with(&as_json, "json").unwrap().len(), 2);
+    }
+    for other in ["L'Ete 2/07-14", "L'Été2/07-14", "l'été 2/07-14"] {
+        assert_eq!(with(other, "").unwrap().len(), 2);
+    }
 }

@@ -170,3 +170,48 @@ fn a_token_with_a_prefix_runs_commands_on_its_own_pools() {
     site.write("annex.csv", "ledger,pool,units,partition\nhotel,night/1,10-19,hotel");
     assert!(site.run("house", "stock import annex.csv").ok().out.contains("1 loaded"));
 }
+
+#[test]
+fn a_repeated_import_leaves_the_rules_that_were_changed_since() {
+    let site = Site::up(&["a"]);
+    let write = |rows: &[&str]| {
+        let rows = String::from_iter(rows.iter().map(|row| format!("hotel,night/{row},hotel,8\n")));
+        site.write("nights.csv", format!("ledger,pool,units,partition,max_per_account\n{rows}"));
+    };
+    let cap = |night| {
+        let pool = site.run("hotel", &format!("pool night/{night} --ledger hotel --partition hotel --json")).json();
+        pool["rules"]["max_per_account"].as_u64().unwrap()
+    };
+    write(&["0,0-9", "1,0-9"]);
+    site.run("hotel", "stock import nights.csv").ok();
+    site.run("hotel", "rules --ledger hotel --prefix night/ --stop-sell").ok();
+    assert_eq!(site.run("hotel", "stock import nights.csv").ok().out, "2 rows: 0 loaded, 2 already there.\n");
+
+    site.run("hotel", "rules --ledger hotel --prefix night/ --max-per-account 1").ok();
+    write(&["0,0-9", "1,0-9", "1,10-19", "2,0-9"]);
+    let ran = site.run("hotel", "stock import nights.csv");
+    assert_eq!([0, 1, 2].map(cap), [1, 8, 8]);
+    assert_eq!(ran.out, "4 rows: 2 loaded, 1 already there.\nThe file's rules have replaced those of 1 pool.\n");
+    ran.fails_with(r#"row 2: the units are there, but the pool's rules are {"max_per_account":1"#);
+    site.run("hotel", "stock import nights.csv --set-rules").ok();
+    assert_eq!(cap(0), 8);
+}
+
+#[test]
+fn no_pool_is_stocked_again_under_a_name_that_looks_the_same() {
+    let site = Site::up(&["a"]);
+    let import = |pools: &[String]| {
+        let rows = String::from_iter(pools.iter().map(|pool| format!("hotel,{pool},0-9,hotel\n")));
+        site.write("pools.csv", format!("ledger,pool,units,partition\n{rows}"));
+        site.run("hotel", "stock import pools.csv")
+    };
+    // Pages of other pools come before, between and after them.
+    let others = (0..1_500).flat_map(|night| ["Bad Ischl", "Old Mill", "Wien"].map(|house| format!("{house}/{night}")));
+    import(&Vec::from_iter(others.chain(["Old Town/1", "Old\u{a0}Town/2", "\u{200b}Pier"].map(String::from)))).ok();
+    let ran = import(&["Old\u{a0}Town/1", "Old Town/2", "Pier", "Old Town/3"].map(String::from));
+    assert_eq!(ran.out, "4 rows: 1 loaded, 0 already there.\n");
+    ran.fails_with(r#"row 2: the pool "Old\u{a0}Town/1" looks like the ledger's "Old Town/1""#);
+
+    site.write("pools.csv", "ledger,pool,units,partition,pool_encoding\nhotel,\"\"\"Pier\"\"\",0-9,hotel,json");
+    site.run("hotel", "stock import pools.csv").ok();
+}

@@ -9,6 +9,7 @@ mod common;
 mod deploy;
 mod false_additions;
 mod first_start;
+mod front_desk;
 mod handovers;
 mod health;
 mod hindrances;

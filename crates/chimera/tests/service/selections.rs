@@ -82,11 +82,12 @@ fn a_dark_ledger_hides_only_what_needs_it() {
     for list in ["bookings", "revoke --dry-run"] {
         assert!(site.run("hotel", &format!("{list} home --ledger hotel")).ok().out.ends_with("1 booking\n"));
     }
-    for (read, shown) in [("bookings home room", "stay of marketplace"), ("account show marketplace", "admitted")] {
-        let ran = site.run("hotel", &format!("{read} --ledger hotel --timeout 1"));
-        assert!(ran.out.contains(shown) && !ran.out.contains("1 booking"), "{ran:?}");
-        ran.fails_with("cannot read hotel+rail");
-    }
+    let all = site.run("hotel", "bookings home room --ledger hotel --timeout 1").ok();
+    assert!(all.out.contains("stay of marketplace") && all.out.contains("trip of marketplace"), "{all:?}");
+    assert!(all.out.ends_with("2 bookings\n") && all.err.contains("Not every ledger of hotel+rail"), "{all:?}");
+    let account = site.run("hotel", "account show marketplace --ledger hotel --timeout 1");
+    assert!(account.out.contains("admitted"), "{account:?}");
+    account.fails_with("cannot read hotel+rail");
 }
 
 #[test]
@@ -115,7 +116,7 @@ fn a_command_or_a_file_leaves_the_rules_that_it_does_not_name() {
     for (words, rules) in [
         ("rules --ledger hotel home --shared", json!({"shared": true})),
         ("rules --ledger hotel home --min-pools 2", json!({"shared": true, "min_pools": 2})),
-        ("stock import holds.csv", json!({"shared": true, "max_hold_ms": 500})),
+        ("stock import holds.csv --set-rules", json!({"shared": true, "max_hold_ms": 500})),
         ("rules --ledger hotel --prefix home --lift shared", json!({"max_hold_ms": 500})),
         ("rules --ledger hotel home --replace --min-pools 3", json!({"min_pools": 3})),
         ("rules --ledger hotel home --none", json!(null)),

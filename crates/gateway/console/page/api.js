@@ -19,7 +19,7 @@
  * @typedef {{state: string, holds: Hold[], expires_ms?: number, cancel_until_ms?: number, on_revoke?: string,
  *   legs?: {leg: number, mark?: string, terms?: string}[]}} BookingState
  * @typedef {{partition?: string, account: string, booking: string, state: string, holds: Hold[], released?: Hold[],
- *   revoked_by?: string, reason?: string, replaced_by?: string,
+ *   revoked_by?: string, reason?: string, replaces?: string, replaced_by?: string,
  *   extended_to_ms?: number, amended?: {ledger: string, leg: number, mark?: string}}} Change
  * @typedef {{status: "committed" | "refused" | "pending" | "ok" | "error", key?: string, partition?: string,
  *   error?: {code: string, field?: string}, reason?: string, leg?: number, effect?: string, height?: number,

@@ -219,10 +219,11 @@ function explainCancel(outcome) {
 const poolsOf = (holds) => `${holds.at(-1)?.pool ?? ""}${holds.length > 1 ? ` and ${holds.length - 1} more` : ""}`;
 
 /** @param {Change} change */
-function explainChange({ released, revoked_by, reason, replaced_by, amended, extended_to_ms }) {
+function explainChange({ released, revoked_by, reason, replaces, replaced_by, amended, extended_to_ms }) {
   if (extended_to_ms) return ` (extended until ${new Date(extended_to_ms).toLocaleString()})`;
   if (amended) return ` (${amended.ledger} ${released ? "moved" : "amended"} leg ${amended.leg}: ${reason})`;
   if (revoked_by) return ` (${revoked_by} revoked ${released ? poolsOf(released) : "it"}: ${reason})`;
   if (released) return ` (released ${poolsOf(released)})`;
-  return replaced_by ? ` (now ${visible(replaced_by)})` : "";
+  if (replaced_by) return ` (now ${visible(replaced_by)})`;
+  return replaces ? ` (a change of ${visible(replaces)})` : "";
 }

@@ -27,18 +27,6 @@ pub struct BookingsPage {
     pub next: Option<u64>,
 }
 
-fn only(state: BookingState) -> Booking {
-    Booking {
-        state,
-        holds: Vec::new(),
-        expires_ms: None,
-        cancel_until_ms: None,
-        legs: Vec::new(),
-        on_revoke: None,
-        terms: None,
-    }
-}
-
 /// When a leg of the booking last got wanted units other than those that it had.
 fn last_gain_ms(records: &Records, found: &Found, is_wanted: impl Fn(&Held<Var>) -> bool) -> Option<u64> {
     let booking = found.first.as_ref()?.0;
@@ -65,7 +53,7 @@ impl Inventory {
     /// A hold that is overdue is pending, until it has expired or has lapsed on some side. So is its open replacement.
     pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let Moment { view, now_ms } = at.into();
-        let Some(key) = Key::new(key) else { return only(BookingState::Unknown) };
+        let Some(key) = Key::new(key) else { return Booking::only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
         let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
         let (committed, records) = (self.last_standing(view).0, &self.book.state.records);
@@ -78,10 +66,10 @@ impl Inventory {
             let original = hold.partner(records, committed.records.end).filter(|partner| hold.replaces(partner));
             let ends = || [&hold].into_iter().chain(original.iter().filter(|original| original.hold_until.0 > 0));
             if ends().any(|hold| sides().any(|side| side.lapses.contains(hold.ordinal))) {
-                return only(BookingState::Expired);
+                return Booking::only(BookingState::Expired);
             }
             if ends().any(|hold| now_ms.is_some_and(|now_ms| hold.is_overdue(now_ms))) {
-                return only(BookingState::Pending);
+                return Booking::only(BookingState::Pending);
             }
             expires_ms = hold.expires_ms(original.as_ref());
         }
@@ -89,11 +77,12 @@ impl Inventory {
             head_of(record).is_some_and(|head| head.role == Role::Booking && Some(&head.name) == name.as_ref())
         };
         match booking {
-            _ if is_pending => only(BookingState::Pending),
-            Some((_, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
+            _ if is_pending => Booking::only(BookingState::Pending),
+            Some((ordinal, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
                 expires_ms,
+                replaces: (state == BookingState::Held).then(|| records.original_of(ordinal)).flatten(),
                 cancel_until_ms: (answer.trailer.cancel_until.iter())
                     .filter(|(leg, _)| answer.holds.iter().any(|held| held.leg == *leg))
                     .map(|(_, until_ms)| until_ms.0)
@@ -102,12 +91,12 @@ impl Inventory {
                 on_revoke: answer.trailer.legs.are_revoked_singly.then_some(OnRevoke::Leg),
                 terms: answer.trailer.remarks.terms,
             },
-            Some((.., state)) => only(state),
+            Some((.., state)) => Booking::only(state),
             // The records lack what a block has pruned as soon as that is executed, and it may never be committed.
             None if records.lost_since(committed.records).any(|(_, record)| is_its_booking(record)) => {
-                only(BookingState::Pending)
+                Booking::only(BookingState::Pending)
             }
-            None => only(BookingState::Unknown),
+            None => Booking::only(BookingState::Unknown),
         }
     }
 
@@ -237,7 +226,7 @@ impl Inventory {
         let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
         booking.holds.retain(|hold| hold.ledger == *name);
         if booking.holds.is_empty() && matches!(booking.state, BookingState::Booked | BookingState::Held) {
-            return only(self.end_of_legs(ledger, account, key, at.view));
+            return Booking::only(self.end_of_legs(ledger, account, key, at.view));
         }
         booking.legs.retain(|note| booking.holds.iter().any(|hold| hold.leg == note.leg));
         Booking { cancel_until_ms: None, ..booking }

@@ -214,10 +214,20 @@ impl Inventory {
             }),
             revoked_by: changed.revocation.map(|by| name(by.ledger)),
             reason: changed.reason().map(String::from),
+            replaces: hold_of(ordinal, head).and_then(|hold| records.original_of(hold)),
             replaced_by: (changed.state == BookingState::Replaced).then(|| replacer(records, ordinal, head)).flatten(),
             terms: changed.booking.trailer.remarks.terms,
         };
         records.with_change(ordinal, head, |changed| changed.concerns(sees).then(|| show(changed)))?
+    }
+}
+
+/// The hold that a record starts, prolongs, confirms or ends.
+fn hold_of(ordinal: Ordinal, head: &Head) -> Option<Ordinal> {
+    match head.role {
+        _ if head.hold_until.0 == 0 => None,
+        Role::Status(_, hold) | Role::Extended(hold, _) => Some(hold.0),
+        _ => Some(ordinal),
     }
 }
 

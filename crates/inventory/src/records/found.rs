@@ -71,6 +71,13 @@ impl Found {
 }
 
 impl Records {
+    /// The key of the booking that the one at `hold` was made to replace. That one's link is the very next record.
+    pub fn original_of(&self, hold: Ordinal) -> Option<String> {
+        let Head { name, role, .. } = (hold + 1 < self.len()).then(|| self.head(hold + 1))??;
+        let is_link = matches!(role, Role::Link(link) if link.replacement.0 == hold && link.original.0 != hold);
+        is_link.then(|| name.key.to_string())
+    }
+
     pub fn find_at(&self, probe: Probe, name: &Name, end: Ordinal) -> Found {
         let mut found = Found::default();
         for ordinal in self.candidates(probe, end) {

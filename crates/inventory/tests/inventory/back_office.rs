@@ -87,6 +87,27 @@ fn a_feed_dates_each_change_and_names_what_replaced_a_booking() {
 }
 
 #[test]
+fn a_held_replacement_names_its_original_until_it_is_confirmed_or_ends() {
+    let mut world = World::stocked();
+    for op in [stay("a", &[0]), change("b", &[0], "a", 9_000)] {
+        world.send(op);
+    }
+    let listed =
+        world.main().app.list_bookings((HOTEL, &["room".into()], None), 0, 9, chimera_inventory::View::Decided);
+    assert_eq!(Vec::from_iter(listed.bookings.into_iter().map(|one| one.details.replaces)), [None, Some("a".into())]);
+    for op in [amend("cancel", "x", "b"), change("c", &[0], "a", 9_000), amend("confirm", "y", "c")] {
+        world.send(op);
+    }
+    assert_eq!(world.main().app.read_booking(ACCOUNT, "c").replaces, None);
+    world.send(amend("cancel", "z", "c"));
+    for audience in [Audience::Account(ACCOUNT), Audience::Ledger(HOTEL)] {
+        let told = changes(&mut world, audience);
+        let linked = told.iter().filter_map(|c| Some(format!("{} {:?} {}", c.booking, c.state, c.replaces.as_ref()?)));
+        assert_eq!(Vec::from_iter(linked), ["b Held a", "b Cancelled a", "c Held a", "c Booked a"]);
+    }
+}
+
+#[test]
 fn units_of_retired_pools_stop_counting_once_and_also_after_an_upgrade() {
     for rules in [Rules::V1, Rules::V2] {
         let mut world = World::stocked_under(rules);

@@ -139,8 +139,12 @@ async fn amend_all(
     let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
     // The partitions that answer are served, even if another is dark.
     let list = (list, manifest::Names::Known);
-    let listing =
-        manifest::visit(connection, list, |Listed { account, booking, partition, details, waived_legs, since_ms }| {
+    let partners = if *dry_run { manifest::Partners::MayBeDark } else { manifest::Partners::MustAnswer };
+    let listing = manifest::visit(
+        connection,
+        list,
+        partners,
+        |Listed { account, booking, partition, details, waived_legs, since_ms }| {
             let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
             if details.state == BookingState::Pending {
                 return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
@@ -168,7 +172,8 @@ async fn amend_all(
                 }
             }
             Ok(())
-        });
+        },
+    );
     let listing = listing.await;
     match dry_run {
         true => legs.iter().try_for_each(|found| print_plan(found, *json))?,

@@ -146,9 +146,7 @@ impl Read {
                 answer.free = search.same_units.then_some(Tally::Count(0));
             }
             Operation::ReadBooking(_) => {
-                let (holds, expires_ms, cancel_until_ms, legs, on_revoke, terms) = Default::default();
-                let state = BookingState::Unknown;
-                answer.booking = Some(Booking { state, holds, expires_ms, cancel_until_ms, legs, on_revoke, terms });
+                answer.booking = Some(Booking::only(BookingState::Unknown));
             }
             Operation::ListBookings(list) => {
                 (answer.bookings, answer.next) = (Some(Vec::new()), self.list_cursor(list, None, view));
