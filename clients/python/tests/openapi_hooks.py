@@ -13,6 +13,7 @@ NAMES = {"ledger": "hotel", "partition": "hotel+rail", "from": "hotel+rail", "to
 BEYOND_THE_SCHEMA = [
     r"(booking|replaces): must differ from the operation's own key",
     r"legs\[\d\]\.keep: names a leg that is kept already",
+    r"keep: with to, it must give the leg up to \d+ different pools",
     r"after.*(token|certificate)",
     r"validators\[\d+\]\.card",
     r"approval\.partners\[\d+\]",

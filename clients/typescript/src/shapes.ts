@@ -80,6 +80,10 @@ export type AmendLeg =
        * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
        */
       from?: LegUnits[];
+      /**
+       * With `to`: pools of the leg whose units stay in it, even if they are retired or closed. `to` replaces the others.
+       */
+      keep?: string[];
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -111,6 +115,7 @@ export type AmendLeg =
        * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
        */
       from?: LegUnits[];
+      keep?: never;
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -139,6 +144,7 @@ export type AmendLeg =
        * All that the leg has now. If it has anything else, the amendment is refused as `unknown_leg`.
        */
       from?: LegUnits[];
+      keep?: never;
       ledger: string;
       /**
        * Counts from 0, over all of the booking's legs.
@@ -1154,6 +1160,10 @@ export interface Booking {
    */
   legs?: LegNote[];
   on_revoke?: OnRevoke;
+  /**
+   * For a held replacement: the key of the booking that stands until it is confirmed. The two may have the same units.
+   */
+  replaces?: string;
   state: BookingState;
   terms?: string;
 }
@@ -1242,6 +1252,11 @@ export interface Change {
    * The key of the booking that has replaced it.
    */
   replaced_by?: string;
+  /**
+   * From the making of a held replacement to its confirmation or end: the key of the booking that it is to replace.
+   * Units that both have were sold once, and come free only when both have ended.
+   */
+  replaces?: string;
   /**
    * The ledger whose operator has revoked it or those legs.
    */

@@ -4,6 +4,7 @@
 //! never goes back to older rules. There is one state machine, which asks a flag wherever releases differ.
 //! Those of rules 4 are below, and later ones have a module for each topic.
 
+mod amendments;
 mod budgets;
 mod charters;
 mod older;

@@ -672,6 +672,9 @@ class Booking(TypedDict):
     """The legs that have a note."""
 
     on_revoke: NotRequired[OnRevoke]
+    replaces: NotRequired[str]
+    """For a held replacement: the key of the booking that stands until it is confirmed. The two may have the same units."""
+
     state: BookingState
     terms: NotRequired[str]
 
@@ -734,6 +737,12 @@ class Change(TypedDict):
 
     replaced_by: NotRequired[str]
     """The key of the booking that has replaced it."""
+
+    replaces: NotRequired[str]
+    """
+    From the making of a held replacement to its confirmation or end: the key of the booking that it is to replace.
+    Units that both have were sold once, and come free only when both have ended.
+    """
 
     revoked_by: NotRequired[str]
     """The ledger whose operator has revoked it or those legs."""
@@ -1162,6 +1171,7 @@ AmendLeg = TypedDict(
         "assurance": NotRequired[Assurance],
         "booking": str,
         "from": NotRequired[list[LegUnits]],
+        "keep": NotRequired[list[str]],
         "key": str,
         "ledger": str,
         "leg": int,

@@ -169,13 +169,38 @@ fn a_run_that_a_dark_partner_leaves_unfinished_is_pending_under_the_key_that_it_
 }
 
 #[test]
-#[should_panic(expected = "the stay hasn't moved")]
 fn a_retired_night_that_is_not_selected_bars_no_move() {
     let site = hotel();
     book(&site, "anna", &[(&["D/07-31", "D/08-01"], 1)]);
     site.run("hotel", "retire --ledger hotel D/07-31").ok();
     amend(&site, "D/08-01 --to S/08-01");
     assert_eq!(rooms(&site, "anna"), "D/07-31:1 S/08-01:1", "the stay hasn't moved");
+}
+
+#[test]
+fn a_guest_in_the_house_moves_for_the_nights_that_are_left() {
+    let site = hotel();
+    book(&site, "gone", &[(&["D/07-31"], 9)]);
+    book(&site, "anna", &[(&["D/07-31", "D/08-01", "D/08-02"], 8)]);
+    book(&site, "ben", &[(&["D/08-01", "D/08-02"], 2)]);
+    site.run("hotel", "retire --ledger hotel --containing /07-31").ok();
+    for said in ["Amended 1 leg.\n", "Amended 0 legs.\n"] {
+        assert_eq!(amend(&site, "--prefix D/ --units 8-9 --to S/ --same-units").ok().out, said);
+    }
+    site.run("hotel", "close --ledger hotel D/08-02").ok();
+    amend(&site, "D/08-01 --to S/08-01").ok();
+    let now = ["gone", "anna", "ben"].map(|key| rooms(&site, key));
+    assert_eq!(now, ["D/07-31:9", "D/07-31:8 S/08-01:1 S/08-02:1", "S/08-01:2 D/08-02:2"]);
+}
+
+#[test]
+fn a_leg_that_finds_no_units_in_its_partition_is_told_of_those_in_others() {
+    let site = hotel();
+    book(&site, "anna", &[(&["D/08-01"], 1)]);
+    for words in ["D/08-01", "--partition hotel --account marketplace --booking anna --leg 0 --count 1"] {
+        let ran = amend(&site, &format!("{words} --to room")).exits(3);
+        assert!(ran.err.contains("room: 100 units free in hotel+rail"), "{ran:?}");
+    }
 }
 
 #[test]

@@ -99,11 +99,21 @@ impl Market<'_> {
         } else if self.names_withheld_pool(bundle, numbers) {
             return Err((Reason::UnitUnavailable, None));
         } else {
+            let had = Vec::from_iter(booking.holds().iter().map(|held| held.pool));
+            let kept = booking.split_off(&bundle.kept, |held| own.digest(held.pool.0 as u32));
+            let kept = kept.map_err(|(reason, _)| (reason, Some(leg)))?.holds;
             let mut counted = self.counted(booking.ordinal, booking.holds()).into_owned();
             replacement.iter().for_each(|open| counted.extend_from_slice(&self.counted(open.ordinal, &added)));
             self.take_instead((&[booking.holds(), &added].concat(), &counted), permissions, bundle, numbers, answer)?;
             replacement.iter().for_each(|open| self.set_state(open, BookingState::Revoked, Some(&why)));
+            // Each kept pool has its old place, so a stay's nights stay in order.
+            for held in &kept {
+                let place = had.iter().position(|&pool| pool == held.pool).unwrap_or_default();
+                let place = place.min(answer.holds.len());
+                answer.holds.insert(place, held.clone());
+            }
             answer.holds.iter_mut().for_each(|held| held.leg = leg);
+            self.count_amendment(&kept);
         }
         self.count_amendment(booking.holds());
         let (holds, mark, reason) = (answer.holds.to_vec(), mark.clone(), reason.clone());

@@ -20,6 +20,7 @@ use crate::policy::policies::{Policy, rules_digest};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::pools::numbers::number_of;
 use crate::records::format::{Name, Ordinal};
+use crate::records::kept::Kept;
 use crate::records::live::{Live, only_in};
 use crate::state::side::Side;
 
@@ -132,11 +133,12 @@ impl Inventory {
         let records = &self.book.state.records;
         let mut old = Live::find(records, self.name_now(account, bundle.replaces.as_ref()?)?, Ordinal::MAX).ok()?;
         let digest = |held: &Held<Var>| Some(self.side(held.ledger)?.state.pools.digest(held.pool.0 as u32));
-        let kept = match bundle.amended_leg {
+        let others = match bundle.amended_leg {
             Some(leg) => Some(old.split_off_others(leg)).filter(|_| old.hold_until.0 == 0 && old.legs() != 0)?,
-            None => old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?,
+            None => Kept::default(),
         };
-        let partner = old.partner(records, Ordinal::MAX).map(|partner| kept.hide_from(partner));
+        let kept = old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?;
+        let partner = old.partner(records, Ordinal::MAX).map(|partner| kept.hide_from(others.hide_from(partner)));
         Some((old, partner))
     }
 

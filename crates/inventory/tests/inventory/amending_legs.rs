@@ -106,6 +106,63 @@ fn it_obeys_closures_retirements_and_limits_but_no_other_rule_and_a_refusal_chan
 }
 
 #[test]
+fn a_leg_keeps_the_pools_that_it_is_told_to_even_if_they_are_retired_or_closed() {
+    for bar in ["retire", "close"] {
+        let mut world = with_relief_train();
+        world.stock("rail", "later", "7-9", "hotel+rail");
+        let mut journey = trip("a", 1);
+        journey["legs"][1]["pools"] = json!(["seat", "relief"]);
+        world.send(journey);
+        world.send(with(with(trip("b", 1), "replaces", "a"), "hold_ms", 9_000));
+        world.send(json!({"op": bar, "key": "bar", "ledger": "rail", "pools": ["seat"]}));
+        let keeping = |key, pool| with(reseat(key, "a", "later", 8), "keep", json!([pool]));
+        let refusal = world.send(keeping("wrong", "other"));
+        assert_eq!((refusal.reason, refusal.leg), (Some(Reason::NotInLeg), Some(1)));
+
+        assert_eq!(units(&world.send(keeping("m", "seat"))), [[0], [8]]);
+        restore_all(&mut world);
+        assert_eq!(seats(&mut world, "a"), [("seat".into(), vec![0]), ("later".into(), vec![8])]);
+        assert_eq!([&world.main().pool(RAIL, "seat")[1], &world.main().pool(RAIL, "relief")[0]], ["0", "0-3"]);
+        let last = changes(&mut world, Audience::Ledger(RAIL)).pop().unwrap();
+        assert_eq!(Vec::from_iter(last.released.iter().map(|hold| &*hold.pool)), ["relief"]);
+        assert_eq!((manifest(&mut world, "seat"), world.main().state("b")), (vec!["a".into()], Revoked));
+        world.send(amend("cancel", "c", "a"));
+        assert_eq!((&*world.main().pool(RAIL, "seat")[1], counted(&mut world)), ("", [0, 0]));
+    }
+}
+
+#[test]
+fn no_amendment_keeps_a_pool_that_it_takes_too_or_keeps_any_under_older_rules() {
+    let op = with(reseat("m", "a", "relief", 1), "keep", json!(["seat"]));
+    assert!(Request::parse(with(op.clone(), "keep", json!(["relief"])).to_string().as_bytes()).is_err());
+    let Body::Amend(sound) = operation(op.clone()).compile(&NETWORK, None).unwrap().body else { panic!() };
+    let mut world = World::stocked();
+    let chain = world.main();
+    let is_admitted = |chain: &mut Chain, body| {
+        let mut signer =
+            BatchSigner::new(NETWORK.clone(), chain.id, Author::Operator(RAIL), secret(110 + RAIL).clone());
+        let (entry, ..) =
+            signer.seal(chain.app.era(), &[Command { key: Key::new("m").unwrap(), body: Body::Amend(body) }]);
+        chain.app.admit(&entry).is_ok()
+    };
+    let flaws: [fn(&mut Keep); 4] = [
+        |keep| keep.pools.push(PoolDigest::of("relief")),
+        |keep| keep.pools.clear(),
+        |keep| keep.from = 0,
+        |keep| keep.pools = vec![keep.pools[0]; limits::OPTION_POOLS.most],
+    ];
+    assert!(is_admitted(chain, sound.clone()));
+    for flaw in flaws {
+        let mut body = sound.clone();
+        flaw(&mut body.bundle.kept[0]);
+        assert!(!is_admitted(chain, body));
+    }
+    let mut world = World::stocked_under(Rules::V5);
+    let chain = world.main();
+    assert!(chain.try_extend(&chain.ledgers(), vec![chain.batch(&[op])]).is_err());
+}
+
+#[test]
 fn only_a_standing_leg_of_its_own_ledger_in_a_permanent_booking_can_be_amended() {
     let mut world = World::stocked();
     let ops =

@@ -1,6 +1,7 @@
 //! `amend` is an operator's change to its own leg of a booking. It is joint business, since it changes the book.
 //!
 //! On the wire its new units are a bundle of one leg, which replaces only that leg. So it chooses and pulls them as a booking does.
+//! The pools that it keeps are a second leg of that bundle.
 
 use chimera_types::{Hash, LedgerId, Rules};
 use serde_json::json;
@@ -8,7 +9,9 @@ use serde_json::json;
 use super::book::option_constraints;
 use super::prelude::*;
 use crate::wire::{Bundle, PoolRef};
-use crate::{Leg, LegOption};
+use crate::{Keep, Leg, LegOption};
+
+const KEPT_POOLS: Limit = Limit { least: 0, most: OPTION_POOLS.most - 1, ..OPTION_POOLS };
 
 bodies! {
     /// Changes one of this ledger's legs of a permanent booking. The other legs stand, and any held replacement ends.
@@ -27,6 +30,9 @@ bodies! {
         /// The units that the leg gets in place of its own, which it may get again.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub to: Option<Destination>,
+        /// With `to`: pools of the leg whose units stay in it, even if they are retired or closed. `to` replaces the others.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub keep: Vec<String>,
         /// Lifts the leg's deadline for cancelling.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub waive: bool,
@@ -76,6 +82,24 @@ impl Destination {
     }
 }
 
+impl AmendLeg {
+    fn check_keep(&self, to: &Destination) -> Checked {
+        within("keep", self.keep.len(), KEPT_POOLS)?;
+        self.keep.iter().enumerate().try_for_each(|(at, pool)| pool_name(format_args!("keep[{at}]"), pool))?;
+        let mut options = [&to.pools].into_iter().chain(to.any_of.iter().map(|option| &option.pools));
+        if options
+            .any(|new| distinct_pools(&[&self.keep[..], new].concat(), Limit { least: 0, ..OPTION_POOLS }).is_err())
+        {
+            let most = OPTION_POOLS.most;
+            return Err(OpError::invalid(
+                "keep",
+                format!("with to, it must give the leg up to {most} different pools"),
+            ));
+        }
+        Ok(())
+    }
+}
+
 impl Json for AmendLeg {
     fn check(&self) -> Checked {
         short_text("account", &self.account).and(short_text("booking", &self.booking))?;
@@ -91,7 +115,8 @@ impl Json for AmendLeg {
             Some(to) if to.any_of.iter().any(|option| option.offer.is_some()) => {
                 Err(OpError::invalid("to.any_of", "takes no offers"))
             }
-            Some(to) => to.as_leg().check_options().map_err(|error| error.within("to")),
+            Some(to) => to.as_leg().check_options().map_err(|error| error.within("to")).and(self.check_keep(to)),
+            None if !self.keep.is_empty() => Err(OpError::invalid("keep", "goes only with to")),
             None if self.waive || self.mark.is_some() => Ok(()),
             None => Err(OpError::invalid("to", "give at least one of to, waive and mark")),
         }
@@ -108,8 +133,14 @@ impl Json for AmendLeg {
         let old = Constraints::default()
             .field("pool", json!({}))
             .field("units", json!({"items": {"type": "integer", "minimum": 0, "maximum": u16::MAX}}));
-        let changes = [given(&["to"], &[]), given(&["waive"], &[]), given(&["mark"], &[])];
+        let in_place = |change| {
+            let mut fields = given(&[change], &[]);
+            fields["properties"]["keep"] = json!({"maxItems": 0});
+            fields
+        };
+        let changes = [given(&["to"], &[]), in_place("waive"), in_place("mark")];
         own.field("from", json!({"maxItems": OPTION_POOLS.most}))
+            .field("keep", pools(KEPT_POOLS))
             .field("mark", text(MARK))
             .any_of(changes)
             .part("LegUnits", old)
@@ -125,7 +156,7 @@ impl Json for AmendLeg {
             .to
             .iter_mut()
             .flat_map(|to| to.pools.iter_mut().chain(to.any_of.iter_mut().flat_map(|one| &mut one.pools)));
-        new.chain(self.from.iter_mut().map(|old| &mut old.pool))
+        new.chain(self.from.iter_mut().map(|old| &mut old.pool)).chain(&mut self.keep)
     }
 }
 
@@ -136,7 +167,10 @@ impl Write for AmendLeg {
         let amended_from = (!self.from.is_empty()).then(|| Box::new(AmendBody::digest_of(from)));
         let mut bundle = Bundle { replaces, amended_leg: Some(self.leg), amended_from, ..Bundle::default() };
         if let Some(to) = &self.to {
-            bundle.push_leg(0, ledger_named(network, "ledger", &self.ledger)?, &to.as_leg());
+            let ledger = ledger_named(network, "ledger", &self.ledger)?;
+            bundle.push_leg(0, ledger, &to.as_leg());
+            let keep = Keep { leg: 1, ledger, from: self.leg, pools: digests(&self.keep), units: None };
+            bundle.kept.extend((!self.keep.is_empty()).then_some(keep));
         }
         let (account, mark, reason) = (self.account.clone(), self.mark.clone(), self.reason.clone());
         Ok(Body::Amend(Box::new(AmendBody { account, bundle, waives: self.waive, mark, reason })))
@@ -164,13 +198,27 @@ impl AmendBody {
     }
 
     fn is_one_leg_of(&self, ledger: LedgerId) -> bool {
-        let Bundle { replaces, amended_leg, amended_from, choices, pools, advice, .. } = self.bundle.clone();
+        let Bundle { replaces, amended_leg, amended_from, choices, pools, kept, advice, .. } = self.bundle.clone();
         let is_by_digest = pools.iter().all(|pool| matches!(pool, PoolRef::Digest(_)));
         (replaces.is_some() && amended_leg.is_some_and(|leg| usize::from(leg) < LEGS.most) && is_by_digest)
             && self.bundle
-                == Bundle { replaces, amended_leg, amended_from, choices, pools, advice, ..Bundle::default() }
+                == Bundle { replaces, amended_leg, amended_from, choices, pools, kept, advice, ..Bundle::default() }
             && self.bundle.legs().count() <= 1
             && self.bundle.named_ledgers(&[ledger]).is_some()
+            && self.keeps_only_other_pools()
+    }
+
+    /// The leg must end up with each pool once, and with no more than any leg.
+    fn keeps_only_other_pools(&self) -> bool {
+        match &self.bundle.kept[..] {
+            [] => true,
+            [Keep { leg: 1, from, pools: kept, units: None, .. }] => {
+                let is_kept = |pool: &PoolRef| matches!(pool, PoolRef::Digest(digest) if kept.contains(digest));
+                (*from == self.leg() && !kept.is_empty() && !self.bundle.pools.iter().any(is_kept))
+                    && self.bundle.choices.iter().all(|new| OPTION_POOLS.allows(usize::from(new.pools) + kept.len()))
+            }
+            _ => false,
+        }
     }
 }
 
@@ -186,7 +234,9 @@ impl Form for AmendBody {
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {
-        rules.amends_legs() && (rules.amends_only_from() || self.bundle.amended_from.is_none())
+        rules.amends_legs()
+            && (rules.amends_only_from() || self.bundle.amended_from.is_none())
+            && (rules.amendments_keep_pools() || self.bundle.kept.is_empty())
     }
 
     fn booking(&self) -> Option<&Key> {

@@ -19,8 +19,11 @@ use serde_json::json;
 
 use self::ways::Ways;
 use super::control::{Selected, Selection};
+use super::elsewhere::{self, Lack};
 use super::ending::{TurnedAway, Undone, is_pending, of_repeat};
 use super::output::{EXIT_PENDING, EXIT_REFUSED, counted, hold_line, print_json, printable, show, words};
+use super::release::found_none;
+use super::target::Connection;
 use super::{catalog, manifest};
 
 const LACKS_CHARTER: &str = "this command lacks a partner's charter; add it with `chimera directory install`";
@@ -53,6 +56,9 @@ pub struct Args {
     /// Or which
     #[arg(long, requires_all = ["booking", "to"], conflicts_with_all = ["pools", "prefix", "containing", "count"])]
     to_units: Option<String>,
+    /// A pool of that leg whose units stay in it, even if it is retired or closed. Repeat the flag for several
+    #[arg(long, requires_all = ["booking", "to"], conflicts_with_all = ["pools", "prefix", "containing"], value_name = "POOL")]
+    keep: Vec<String>,
     #[command(flatten)]
     selection: Selection,
 }
@@ -86,7 +92,7 @@ struct Found {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let Args { change, units, keep_open, booking, account, partition, leg, count, to_units, selection } = args;
+    let Args { change, units, keep_open, booking, account, partition, leg, count, to_units, keep, selection } = args;
     let Change { to, same_units, waive, mark, reason } = change;
     let blank = AmendLeg { waive, mark, reason, ..AmendLeg::default() };
     let (Some(booking), Some(account), Some(partition), Some(leg)) = (booking, account, partition, leg) else {
@@ -102,9 +108,23 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let to = (!to.is_empty()).then_some(Destination { pools: to, count, units, any_of: Vec::new(), same_units });
     let (connection, ledger, key) = selection.by.connect().await?;
     selection.by.key.announce(&key);
-    let amend =
-        AmendLeg { key, ledger, partition: connection.partition(&partition)?, account, booking, leg, to, ..blank };
-    show(&connection.send(Operation::Amend(amend)).await?, selection.by.target.json)
+    let amend = AmendLeg {
+        key,
+        ledger,
+        partition: connection.partition(&partition)?,
+        account,
+        booking,
+        leg,
+        to,
+        keep,
+        ..blank
+    };
+    let outcome = connection.send(Operation::Amend(amend.clone())).await?;
+    let code = show(&outcome, selection.by.target.json)?;
+    if found_none(&outcome) {
+        tell_of_others(&connection, &[&amend]).await;
+    }
+    Ok(code)
 }
 
 async fn amend_all(
@@ -131,50 +151,50 @@ async fn amend_all(
         selected.in_chunks("Closed to amend", close).await?;
     }
 
+    let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
+    let partners = if *dry_run { manifest::Partners::MayBeDark } else { manifest::Partners::MustAnswer };
+    let mut bookings = Vec::new();
+    let note = |listed| {
+        bookings.push(listed);
+        Ok(())
+    };
+    // The partitions that answer are served, even if another is dark.
+    let listing = manifest::visit(connection, (list, manifest::Names::Known), partners, note).await;
+    let retired = retired_among(&selected, &ways, &bookings).await;
+    let retired = retired.with_context(|| format!("no leg was amended in this run; {}", keys.advice()))?;
+
     let names = BTreeSet::from_iter(pools);
-    let is_selected = |hold: &Hold| names.contains(&hold.pool);
+    let is_selected = |hold: &Hold| names.contains(&hold.pool) && !ways.is_past(&hold.pool, &retired);
     let is_covered =
         |hold: &Hold| is_selected(hold) && !wanted.intersection(&hold.units.iter().copied().collect()).is_empty();
     let (mut legs, mut report) = (Vec::new(), Report { json: *json, advice: keys.advice(), ..Report::default() });
-    let list = ListBookings { ledger: ledger.clone(), pools: pools.clone(), units, ..ListBookings::default() };
-    // The partitions that answer are served, even if another is dark.
-    let list = (list, manifest::Names::Known);
-    let partners = if *dry_run { manifest::Partners::MayBeDark } else { manifest::Partners::MustAnswer };
-    let listing = manifest::visit(
-        connection,
-        list,
-        partners,
-        |Listed { account, booking, partition, details, waived_legs, since_ms }| {
-            let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
-            if details.state == BookingState::Pending {
-                return report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict");
-            }
-            for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
-                let leg = holds[0].leg;
-                let mark = details.legs.iter().find(|note| note.leg == leg).and_then(|note| note.mark.as_deref());
-                let changes_terms = (blank.waive && !waived_legs.contains(&leg.into()))
-                    || blank.mark.as_ref().is_some_and(|new| new != mark.unwrap_or_default());
-                match ways.of(holds, is_selected) {
-                    // Even an amendment that changes nothing would end the booking's held replacement.
-                    Ok(None) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
-                    // The leg would change, and no answer could be verified.
-                    Ok(_) if connection.partition(&of_booking.partition).is_err() => {
-                        report.leave(&of_booking, Some(leg), "error", LACKS_CHARTER)?
-                    }
-                    Ok(to) => {
-                        let from =
-                            holds.iter().map(|hold| LegUnits { pool: hold.pool.clone(), units: hold.units.clone() });
-                        let mut amend = AmendLeg { leg, from: from.collect(), to, ..of_booking.clone() };
-                        amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
-                        legs.push(Found { amend, holds: holds.into(), since_ms });
-                    }
-                    Err(why) => report.leave(&of_booking, Some(leg), "refused", why)?,
+    for Listed { account, booking, partition, details, waived_legs, since_ms } in bookings {
+        let of_booking = AmendLeg { partition, account, booking, ..blank.clone() };
+        if details.state == BookingState::Pending {
+            report.leave(&of_booking, None, "pending", "a change of the booking awaits its verdict")?;
+        }
+        for holds in details.holds.chunk_by(|a, b| a.leg == b.leg).filter(|holds| holds.iter().any(is_covered)) {
+            let leg = holds[0].leg;
+            let mark = details.legs.iter().find(|note| note.leg == leg).and_then(|note| note.mark.as_deref());
+            let changes_terms = (blank.waive && !waived_legs.contains(&leg.into()))
+                || blank.mark.as_ref().is_some_and(|new| new != mark.unwrap_or_default());
+            match ways.of(holds, is_selected, &retired) {
+                // Even an amendment that changes nothing would end the booking's held replacement.
+                Ok((None, _)) if !changes_terms => report.pass_over(&AmendLeg { leg, ..of_booking.clone() })?,
+                // The leg would change, and no answer could be verified.
+                Ok(_) if connection.partition(&of_booking.partition).is_err() => {
+                    report.leave(&of_booking, Some(leg), "error", LACKS_CHARTER)?
                 }
+                Ok((to, keep)) => {
+                    let from = holds.iter().map(|hold| LegUnits { pool: hold.pool.clone(), units: hold.units.clone() });
+                    let mut amend = AmendLeg { leg, from: from.collect(), to, keep, ..of_booking.clone() };
+                    amend.key = keys.of("Amended", &[serde_json::to_string(&amend)?]);
+                    legs.push(Found { amend, holds: holds.into(), since_ms });
+                }
+                Err(why) => report.leave(&of_booking, Some(leg), "refused", why)?,
             }
-            Ok(())
-        },
-    );
-    let listing = listing.await;
+        }
+    }
     match dry_run {
         true => legs.iter().try_for_each(|found| print_plan(found, *json))?,
         false => send(&selected, &legs, &mut report).await?,
@@ -187,13 +207,25 @@ async fn amend_all(
     listing.with_context(|| format!("some bookings may be left; {}", keys.advice())).map(|_| report.exit_code())
 }
 
+/// Of the pools that these bookings have or may go to, those that aren't on sale.
+async fn retired_among(selected: &Selected, ways: &Ways, bookings: &[Listed]) -> Result<BTreeSet<String>> {
+    let Selected { connection, ledger, pools, .. } = selected;
+    let new = ways.new_pools(pools)?;
+    if new.is_empty() {
+        return Ok(new);
+    }
+    let held = bookings.iter().flat_map(|listed| &listed.details.holds).map(|hold| &hold.pool);
+    let names = held.chain(&new).map(String::as_str).collect();
+    Ok(catalog::unlisted(connection, ledger, names, false).await?.into_iter().map(String::from).collect())
+}
+
 /// Nothing is closed for amendments that would be turned away, or for a mistyped `--to`.
 async fn check(selected: &Selected, blank: &AmendLeg, ways: &Ways, keep_open: bool) -> Result<()> {
     let Selected { connection, ledger, pools, .. } = selected;
     selected.ensure_any()?;
     let (any, hold) =
         (|| "any".into(), Hold { leg: 0, ledger: ledger.clone(), pool: pools[0].clone(), units: vec![0] });
-    let to = ways.of(&[hold], |_| true).map_err(anyhow::Error::msg)?;
+    let (to, _) = ways.of(&[hold], |_| true, &BTreeSet::new()).map_err(anyhow::Error::msg)?;
     Operation::Amend(AmendLeg { key: any(), account: any(), booking: any(), to, ..blank.clone() }).validate()?;
     let new = ways.new_pools(pools)?;
     ensure!(
@@ -257,7 +289,25 @@ async fn send(selected: &Selected, legs: &[Found], report: &mut Report) -> Resul
     }
     let amends = Vec::from_iter(legs.iter().map(|found| found.amend.clone()));
     let answers = attempts::send(connection, ledger, &amends).await;
-    amends.iter().zip(answers).try_for_each(|(amend, answer)| report.add(amend, answer))
+    let mut unfit = Vec::new();
+    for (amend, answer) in amends.iter().zip(answers) {
+        unfit.extend(answer.as_ref().is_ok_and(found_none).then_some(amend));
+        report.add(amend, answer)?;
+    }
+    unfit.sort_by_key(|amend| &amend.partition);
+    for amends in unfit.chunk_by(|a, b| a.partition == b.partition) {
+        tell_of_others(connection, amends).await;
+    }
+    Ok(())
+}
+
+/// Says where the pools have units that these legs, which are in one partition, couldn't get there.
+async fn tell_of_others(connection: &Connection, amends: &[&AmendLeg]) {
+    let (AmendLeg { ledger, partition, .. }, destinations) = (amends[0], amends.iter().flat_map(|amend| &amend.to));
+    let pools = destinations.flat_map(|to| to.pools.iter().chain(to.any_of.iter().flat_map(|option| &option.pools)));
+    let lack = Lack { ledger, pools: pools.cloned().collect(), units: None, here: &[partition] };
+    let advice = format!("A leg in {partition} gets those only if they are shared, or once they are moved there.");
+    elsewhere::tell(connection, lack, &advice).await
 }
 
 /// It lists what is left. As JSON it has a line for every leg.

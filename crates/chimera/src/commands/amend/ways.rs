@@ -43,30 +43,49 @@ impl Ways {
         Ok(self.to.iter().flat_map(|to| selected.iter().map(|pool| self.rename(pool, to))).collect())
     }
 
-    /// A leg keeps its number of units and of pools. The error says why it can't move.
+    /// Whether a selected pool is a past night, which no leg leaves: it is retired, and so is each that could take its place.
+    pub fn is_past(&self, pool: &str, retired: &BTreeSet<String>) -> bool {
+        !self.to.is_empty()
+            && retired.contains(pool)
+            && self.to.iter().all(|to| retired.contains(&self.rename(pool, to)))
+    }
+
+    /// Where a leg's units in the pools that it `leaves` may go, and the pools that it keeps. The error says why it can't move.
     ///
-    /// An option asks for the same in each of its pools. So a leg keeps its units in the other pools only if it asks for those
-    /// very numbers in the new ones too.
-    pub fn of(&self, holds: &[Hold], is_selected: impl Fn(&Hold) -> bool) -> Result<Option<Destination>, &'static str> {
+    /// A guest doesn't change rooms between nights. So the leg asks for the numbers that it keeps, unless those are `retired`.
+    pub fn of(
+        &self,
+        holds: &[Hold],
+        leaves: impl Fn(&Hold) -> bool,
+        retired: &BTreeSet<String>,
+    ) -> Result<(Option<Destination>, Vec<String>), &'static str> {
         if self.to.is_empty() {
-            return Ok(None);
+            return Ok((None, Vec::new()));
         }
-        let mut kept = holds.iter().filter(|hold| !is_selected(hold)).map(|hold| &hold.units);
-        let units = kept.next();
-        if kept.any(|other| Some(other) != units) {
+        let (old, kept): (Vec<_>, Vec<_>) = holds.iter().partition(|hold| leaves(hold));
+        let mut coming = kept.iter().filter(|hold| !retired.contains(&hold.pool)).map(|hold| &hold.units);
+        let units = coming.next();
+        if coming.any(|other| Some(other) != units) {
             return Err("it has different units in pools that aren't selected");
         }
-        let count = units.is_none().then_some(holds[0].units.len() as u32);
+        let count = units.unwrap_or(&old[0].units).len();
+        if old.iter().any(|hold| hold.units.len() != count) {
+            return Err("it has more units in some pools than in others");
+        }
+        let (count, keep) =
+            (units.is_none().then_some(count as u32), Vec::from_iter(kept.iter().map(|hold| hold.pool.clone())));
         let option = |to: &String| {
-            let new = |hold: &Hold| if is_selected(hold) { self.rename(&hold.pool, to) } else { hold.pool.clone() };
-            let pools = Vec::from_iter(holds.iter().map(new));
-            let has_as_many = BTreeSet::from_iter(&pools).len() == holds.len();
+            let pools = Vec::from_iter(old.iter().map(|hold| self.rename(&hold.pool, to)));
+            let has_as_many = BTreeSet::from_iter(pools.iter().chain(&keep)).len() == holds.len();
             has_as_many.then(|| LegOption { pools, count, units: units.cloned(), ..LegOption::default() })
         };
         let any_of = Vec::from_iter(self.to.iter().filter_map(option));
         if any_of.is_empty() {
             return Err("it has the new pool already");
         }
-        Ok(Some(Destination { any_of, same_units: self.same_units && count.is_some(), ..Destination::default() }))
+        Ok((
+            Some(Destination { any_of, same_units: self.same_units && count.is_some(), ..Destination::default() }),
+            keep,
+        ))
     }
 }
