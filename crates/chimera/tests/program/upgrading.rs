@@ -143,7 +143,11 @@ impl Running {
     /// A reader that goes on from its old cursor misses nothing, and sees nothing twice.
     fn resume(&self, Reader { op, cursor, seen }: &Reader) {
         let before = self.changes(op.clone(), None);
-        let resumed = [seen.clone(), self.changes(op.clone(), Some(cursor))].concat();
+        // Up to 0.5.0 no feed showed `replaces`.
+        let as_now = |old: &Change| {
+            before.iter().find(|now| *old == Change { replaces: None, ..(*now).clone() }).unwrap_or(old).clone()
+        };
+        let resumed = Vec::from_iter(seen.iter().map(as_now).chain(self.changes(op.clone(), Some(cursor))));
         let after = self.changes(op.clone(), None);
         // Only the changes of one partition have an order.
         let feeds = [before, resumed, after];
