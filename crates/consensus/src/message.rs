@@ -208,7 +208,7 @@ impl Message {
         }
     }
 
-    pub(crate) fn for_each_quorum(&mut self, mut change: impl FnMut(&mut Quorum)) {
+    pub fn for_each_quorum(&mut self, mut change: impl FnMut(&mut Quorum)) {
         match self {
             Message::Proposal(proposal) => Arc::make_mut(proposal).quorums.iter_mut().for_each(change),
             Message::Heartbeat(heartbeat) => Arc::make_mut(heartbeat).quorums.iter_mut().for_each(change),

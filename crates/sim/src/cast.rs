@@ -11,6 +11,7 @@ use crate::adversary::Adversary;
 use crate::dice::Dice;
 use crate::joining::Newcomer;
 use crate::theme::Theme;
+use crate::wide::{WIDE_LEDGERS, combinations, draw_wide_weights};
 
 /// A validator's position in the cast, and that of its first process in the world.
 pub type ValidatorId = usize;
@@ -18,7 +19,7 @@ pub type ValidatorId = usize;
 pub type Weights = Vec<Weight>;
 
 /// Includes those that are in no ledger at first, and may join.
-const VALIDATORS_MAX: usize = 12;
+pub const VALIDATORS_MAX: usize = 12;
 pub const GATEWAYS: usize = 2;
 /// The account that gateways follow by, and that nobody restricts.
 pub const HOUSE: &str = "house";
@@ -26,7 +27,7 @@ pub const HOUSE: &str = "house";
 pub const ACCOUNTS: [&str; 3] = [HOUSE, "market", "agent"];
 /// How many keys an account or an operator has to rotate through. It starts with the first.
 pub const RING: usize = 3;
-const LEDGER_NAMES: [&str; 3] = ["air", "hotel", "rail"];
+const LEDGER_NAMES: [&str; WIDE_LEDGERS] = ["air", "hotel", "rail", "ship", "taxi", "tour"];
 const REGIONS: [&str; 3] = ["east", "north", "west"];
 
 /// Making keys costs more than a short run, so all runs share them.
@@ -91,7 +92,8 @@ enum Villainy {
 }
 
 impl Cast {
-    pub fn draw(dice: &mut Dice, theme: Theme, has_newcomer: bool, opens: bool) -> Cast {
+    pub fn draw(dice: &mut Dice, theme: Theme, has_newcomer: bool, opens: bool, is_wide: bool) -> Cast {
+        let has_newcomer = has_newcomer && !is_wide;
         let ledgers = if !has_newcomer && dice.percent(if opens { 60 } else { 82 }) { 2 } else { 3 };
         // A ledger can be wholly Byzantine only if it shares little.
         let (villainy, shared) = match (theme, dice.below(100)) {
@@ -103,7 +105,8 @@ impl Cast {
             _ => (Villainy::None, &[0, 0, 1, 1, 2, 3, 3, 4][..]),
         };
         let (shared, skewed) = (dice.pick(shared), matches!(theme, Theme::Gang(_)) || dice.percent(20));
-        let weights = draw_weights(dice, ledgers, shared, skewed);
+        let weights =
+            if is_wide { draw_wide_weights(dice, shared) } else { draw_weights(dice, ledgers, shared, skewed) };
         let regions = 1 + dice.below(REGIONS.len());
         let cards: Vec<_> = (0..weights[0].len()).map(|id| KEYS.cards[id][dice.below(regions)].clone()).collect();
         let mut genesis = genesis(dice, &cards, &weights);
@@ -225,9 +228,7 @@ fn genesis(dice: &mut Dice, cards: &[Card], weights: &[Weights]) -> Genesis {
         Ledger { name: LEDGER_NAMES[id].into(), operator, accounts, set: Arc::new(set) }
     };
     let ledgers: Vec<_> = weights.iter().enumerate().map(ledger).collect();
-    let ids = 0..ledgers.len() as LedgerId;
-    let partitions = (1..1u8 << ledgers.len()).map(|bits| ids.clone().filter(|id| bits >> id & 1 == 1).collect());
-    let (partitions, far_ms) = (partitions.collect(), dice.pick(&[4, 20, 60, 140]));
+    let (partitions, far_ms) = (combinations(ledgers.len()), dice.pick(&[4, 20, 60, 140]));
     let from = |from| REGIONS.map(|to| (to.to_string(), if from == to { 2 } else { far_ms })).into();
     let round_trips_ms = REGIONS.map(|region| (region.to_string(), from(region))).into();
     Genesis { format: GENESIS_FORMAT, name: "sim".into(), ledgers, partitions, round_trips_ms }

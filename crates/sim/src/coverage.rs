@@ -225,6 +225,10 @@ paths! {
     /// It left one that was dark or Byzantine, and its units came home.
     LeftAlone,
     RefusedForLeaving,
+    /// A replica has passed on a quorum with parts that it had kept. This and the next two take a seed with lists.
+    ListedStatus,
+    ListedHandover,
+    ListedSnapshot,
 }
 
 /// How often each path was reached.

@@ -23,6 +23,7 @@ mod forgery;
 mod joining;
 mod keeping;
 mod leaving;
+mod listing;
 mod lookouts;
 mod meddling;
 mod offering;
@@ -50,6 +51,8 @@ mod tampering;
 mod theme;
 mod trace;
 mod turn;
+mod votes;
+mod wide;
 mod wire;
 mod workload;
 mod world;
@@ -57,8 +60,10 @@ mod world;
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;
 pub use leaving::LEAVING_BIT;
+pub use listing::LISTED_BIT;
 pub use opening::OPENING_SEEDS;
 pub use survey::{Failure, Report, Survey, run, survey};
+pub use wide::WIDE_BIT;
 pub use world::SMALL_LIMIT_SEEDS;
 
 /// A broken promise, in words.

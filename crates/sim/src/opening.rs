@@ -13,6 +13,7 @@ use chimera_types::{Application, Draft, Entry, Kind, LedgerId, Lineages, Network
 
 use crate::cast::ACCOUNTS;
 use crate::process::ProcessId;
+use crate::wide::combinations;
 use crate::world::{Input, Micros, SECOND, SMALL_LIMIT_SEEDS, Seat, World};
 use crate::{Path, Verdict, ensure};
 
@@ -64,15 +65,12 @@ pub fn disks_for_sides(network: &Network) -> Vec<MemoryDirectory> {
 
 /// The listed partitions, and those that the run opens.
 pub fn partitions(network: &Network) -> std::vec::IntoIter<PartitionId> {
-    let ledgers = 0..network.ledgers().len() as LedgerId;
-    let members = |bits: u8| Vec::from_iter(ledgers.clone().filter(|ledger| bits >> ledger & 1 == 1));
-    let opened = (1..1 << ledgers.end)
-        .filter(|_| opens_sides(network))
-        .filter_map(|bits| PartitionId::opened(&members(bits), 0));
+    let all = if opens_sides(network) { combinations(network.ledgers().len()) } else { Vec::new() };
+    let opened = all.iter().filter_map(|members| PartitionId::opened(members, 0));
     Vec::from_iter(network.partitions().chain(opened)).into_iter()
 }
 
-/// A small number for each partition of a run. Opened ones follow the three base chains that there can be.
+/// A small number for each partition of a run. Opened ones follow the base chains.
 pub fn slot(partition: PartitionId) -> usize {
     let of_opened = |members: &[LedgerId]| members.len() + usize::from(members.iter().sum::<LedgerId>());
     partition.members().map_or_else(|| partition.index(), |members| of_opened(&members))

@@ -135,6 +135,10 @@ impl World {
             ledgers.len() > 1 && self.cast.rogue.is_none_or(|rogue| ledgers.contains(&rogue))
         };
         let suitable: Vec<_> = self.partitions_of(ledger).into_iter().filter(suits).collect();
+        // In a wide network, the Byzantine ledger may be no partner of this one.
+        if suitable.is_empty() {
+            return Ok(());
+        }
         let (partition, home) = (self.dice.pick(&suitable), self.network.base_chain(ledger));
         self.order_all_moved(ledger, home, partition);
         self.demand("units are sent out", |world| world.all_answered(|order| order.partition == home))?;

@@ -115,6 +115,7 @@ impl World {
     }
 
     fn take_output(&mut self, seat: Seat, output: Output) -> Verdict {
+        self.check_signatures()?;
         match output {
             Output::Send { to, message, durable: false } => return self.emit(seat, &to, message),
             Output::Send { to, message, durable: true } => {
@@ -243,14 +244,13 @@ impl World {
     }
 
     fn emit(&mut self, seat: Seat, to: &[Identity], message: Message) -> Verdict {
-        let Some(message) = self.muffle(seat, message) else { return Ok(()) };
+        let Some(mut message) = self.muffle(seat, message) else { return Ok(()) };
         match (self.processes[seat.process].adversary, &message) {
             (Some(adversary), _) => {
                 let message = self.false_state_for(seat, to, &message).unwrap_or(message);
                 self.misbehave(adversary, seat, to, message);
                 return Ok(());
             }
-            (None, Message::Vote(vote, _)) => self.record_vote(seat, &vote.statement)?,
             (None, Message::Proposal(p))
                 if !p.route.on_standby.is_empty()
                     && p.route.aggregators[0] == self.processes[seat.process].secret.identity() =>
@@ -264,6 +264,8 @@ impl World {
             (None, Message::FetchPiece(piece)) => self.check_wanted_piece(seat, *piece)?,
             (None, _) => {}
         }
+        self.judge_votes_in(seat, &message)?;
+        self.note_parts(&mut message);
         self.check_disclosure(seat, to, &message)?;
         self.check_extracts_only(to, &message)?;
         to.iter().for_each(|peer| self.send(seat, peer, message.clone(), 0));

@@ -94,8 +94,10 @@ impl World {
         holders.max_by_key(|(id, process)| (*id == from, process.camp == self.processes[from].camp)).map(|(id, _)| id)
     }
 
-    pub fn send(&mut self, seat: Seat, peer: &Identity, message: Message, mut delay: Micros) {
+    pub fn send(&mut self, seat: Seat, peer: &Identity, mut message: Message, mut delay: Micros) {
         let Some(to) = self.reached(seat.process, peer) else { return };
+        self.list_the_votes(seat, &mut message);
+        self.list_a_shown_vote(seat, to, &mut message);
         let (sender, receiver) = (&self.processes[seat.process], &self.processes[to]);
         let (from, there) = (sender.secret.identity(), Seat { process: to, ..seat });
         if to == seat.process {

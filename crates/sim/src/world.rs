@@ -28,6 +28,7 @@ use crate::stuffing::SMALL_ROOM_BYTES;
 use crate::succession::FalseState;
 use crate::suppliers::Sweep;
 use crate::theme::Theme;
+use crate::votes::Signatures;
 use crate::wire::Wire;
 use crate::{Coverage, Verdict, ensure};
 
@@ -95,6 +96,7 @@ pub struct World {
     pub false_state: Option<FalseState>,
     pub clients: Clients,
     pub chains: Chains,
+    pub signatures: Signatures,
     pub books: Books,
     pub pulls: Pulls,
     pub openings: Openings,
@@ -109,14 +111,18 @@ pub struct World {
     pub events: u64,
     pub tracing: bool,
     pub has_leaving: bool,
+    pub has_lists: bool,
 }
 
 impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
+        let (has_lists, is_wide) = (seed & crate::LISTED_BIT != 0, seed & crate::WIDE_BIT != 0);
+        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT);
+        chimera_types::testing::watch_signings();
         let theme = Theme::of(seed);
         let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
-        let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS, OPENING_SEEDS.contains(&seed));
+        let cast = Cast::draw(&mut dice, theme, seed >= crate::JOINING_SEEDS, OPENING_SEEDS.contains(&seed), is_wide);
         World {
             network: cast.network.clone(),
             timing: Timing {
@@ -140,6 +146,7 @@ impl World {
             false_state: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),
+            signatures: Signatures::default(),
             books: Books::default(),
             pulls: Pulls::default(),
             openings: Openings::default(),
@@ -150,6 +157,7 @@ impl World {
             read_cold: Arc::default(),
             coverage: Coverage::default(),
             has_leaving: seed & crate::LEAVING_BIT != 0,
+            has_lists,
             digest: Hash::ZERO,
             events: 0,
             tracing,
@@ -190,6 +198,7 @@ impl World {
                     }
                 }
             }
+            self.check_signatures()?;
         }
         self.now = end;
         Ok(())

@@ -1,4 +1,6 @@
-use chimera_sim::{JOINING_SEEDS, LEAVING_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, run, survey};
+use chimera_sim::{
+    JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
+};
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
 const SEEDS: u64 = 192;
@@ -47,6 +49,25 @@ fn every_promise_holds_beyond_limits_that_are_made_small() {
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(survey.coverage.count(Path::SentHome) > 0);
+}
+
+#[test]
+fn quorums_with_parts_serve_wherever_others_do() {
+    for first in [LISTED_BIT, LISTED_BIT + OPENING_SEEDS.start] {
+        let survey = survey(first..first + 16, cores(), |_| {});
+        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        for path in [Path::ListedStatus, Path::ListedHandover, Path::ListedSnapshot] {
+            assert!(survey.coverage.count(path) > 0, "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn six_ledgers_that_share_their_validators_keep_every_promise() {
+    let first = WIDE_BIT + LISTED_BIT + OPENING_SEEDS.start;
+    let failures = Vec::from_iter(survey(first..first + 8, cores(), |_| {}).failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
