@@ -87,13 +87,13 @@ groups:
         annotations:
           summary: "The state of {{ $labels.partition }} at {{ $labels.instance }} differed from the certified one. Check the machine's memory."
       - alert: ChimeraNodeUnfit
-        expr: chimera_status_trouble{kind=~"cut_off|stuck_disk|stalled|wrong_clock|shared_key|dropped_fork"} == 1
+        expr: chimera_status_trouble{kind=~"cut_off|stuck_disk|stalled|wrong_clock|shared_key|dropped_fork|certificate_expired"} == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} runs, but has the trouble {{ $labels.kind }}. `chimera status` there says more."
       - alert: ChimeraNodeNeedsAttention
-        expr: chimera_status_trouble{kind=~"time_ahead|not_admitted"} == 1
+        expr: chimera_status_trouble{kind=~"time_ahead|not_admitted|certificate_expiring"} == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

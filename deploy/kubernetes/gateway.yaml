@@ -23,9 +23,10 @@ spec:
       automountServiceAccountToken: false
       initContainers:
         - name: keygen
-          image: chimera
+          image: chimera:0.5.0
           workingDir: /var/lib/chimera
-          command: [sh, -c, "test -e pod.gateway.key || chimera keygen gateway pod"]
+          # Whenever the kubelet applies fsGroup, it lets the group write to the key.
+          command: [sh, -c, "test -e pod.gateway.key || chimera keygen gateway pod && chmod 600 pod.gateway.key"]
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -34,7 +35,7 @@ spec:
             - { name: data, mountPath: /var/lib/chimera }
       containers:
         - name: gateway
-          image: chimera
+          image: chimera:0.5.0
           args: [gateway, --config, /etc/chimera/gateway.toml]
           ports:
             - { name: api, containerPort: 8080 }

@@ -14,10 +14,9 @@ use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
 use crate::names::Resolver;
+use crate::trust::tls_config;
 use crate::{Config, Error, lock};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -261,20 +260,4 @@ fn bearer(token: &str) -> Result<HeaderValue, Error> {
         .map_err(|_| Error::Config("the token holds a character that a header cannot".into()))?;
     value.set_sensitive(true);
     Ok(value)
-}
-
-fn tls_config(ca_pem: Option<&[u8]>, needed: bool) -> Result<rustls::ClientConfig, Error> {
-    let mut roots = rustls::RootCertStore::empty();
-    match ca_pem {
-        Some(pem) => roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten()),
-        None if needed => roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
-        None => (0, 0),
-    };
-    if needed && roots.is_empty() {
-        return Err(Error::Config("HTTPS needs a certificate authority, and none was found".into()));
-    }
-    let versions = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .map_err(|error| Error::Config(error.to_string()))?;
-    Ok(versions.with_root_certificates(roots).with_no_client_auth())
 }

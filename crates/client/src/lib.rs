@@ -16,6 +16,7 @@ mod retry;
 mod sets;
 mod stream;
 mod tokens;
+mod trust;
 mod turn;
 mod verifier;
 

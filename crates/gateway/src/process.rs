@@ -17,11 +17,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::config::{ApiConfig, GatewayConfig, ValidatorConfig};
 use crate::growth;
 use crate::http::api::Api;
-use crate::http::listen::{self, Listener};
+use crate::http::listen::Listener;
 use crate::http::metrics::Metrics;
-use crate::http::routes;
 use crate::http::seats::Seats;
 use crate::http::tokens::Keyring;
+use crate::http::{certificate, routes};
 use crate::router::{self, Router};
 use crate::service::Service;
 use crate::shared::{Authority, Phase, Shared, probe_disk};
@@ -89,7 +89,7 @@ impl Server {
     ) -> Result<Server> {
         let shared = Arc::new(shared);
         let keyring = Keyring::open(&api.tokens, shared.clone())?;
-        let tls = api.tls.as_ref().map(listen::acceptor).transpose()?;
+        let tls = api.tls.as_ref().map(|tls| certificate::acceptor(tls, &shared.health)).transpose()?;
         let worker = |_| Builder::new_multi_thread().worker_threads(1).thread_name("api").enable_all().build();
         let workers: Vec<_> =
             (0..api.workers.map_or(workers, NonZeroUsize::get)).map(worker).collect::<Result<_, _>>()?;
@@ -118,6 +118,7 @@ impl Server {
             keyring,
             metrics,
             registry,
+            is_public: tls.is_some(),
             pending_keys: Default::default(),
             pressure: Default::default(),
             spanning: Default::default(),
@@ -150,6 +151,8 @@ impl Server {
     pub fn run(self) -> Result<()> {
         let _entered = self.workers[0].enter();
         let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        // Tools send this after they have renewed a file. Those are read again anyway.
+        let _hangups = signal(SignalKind::hangup())?;
         let (node, router, seats) = (self.node.handle(), self.router.clone(), self.seats.clone());
         self.workers[0].spawn(async move {
             let mut signalled = async || {

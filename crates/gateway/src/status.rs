@@ -134,18 +134,34 @@ pub enum TroubleKind {
     Damaged,
     /// It has decided blocks that its ledger went on without, after losing its disks.
     DroppedFork,
+    /// The API's certificate should have been renewed by now.
+    CertificateExpiring,
+    CertificateExpired,
 }
 
 impl TroubleKind {
-    pub const ALL: [TroubleKind; 10] = {
+    pub const ALL: [TroubleKind; 12] = {
         use TroubleKind::*;
-        [Stopping, CutOff, StuckDisk, Stalled, WrongClock, SharedKey, TimeAhead, NotAdmitted, Damaged, DroppedFork]
+        [
+            Stopping,
+            CutOff,
+            StuckDisk,
+            Stalled,
+            WrongClock,
+            SharedKey,
+            TimeAhead,
+            NotAdmitted,
+            Damaged,
+            DroppedFork,
+            CertificateExpiring,
+            CertificateExpired,
+        ]
     };
 
     /// Whether a node with this trouble is unfit to serve. Those that one faulty validator could feign don't count.
     pub fn disables(self) -> bool {
         use TroubleKind::*;
-        matches!(self, Stopping | CutOff | StuckDisk | Stalled | DroppedFork | WrongClock)
+        matches!(self, Stopping | CutOff | StuckDisk | Stalled | DroppedFork | WrongClock | CertificateExpired)
     }
 }
 

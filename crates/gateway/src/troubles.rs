@@ -1,7 +1,8 @@
 //! What is wrong with this process, if anything. `/readyz`, the status, the metrics and the log all take it from here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use chimera_consensus::Repairs;
 use chimera_node::roll::Attendance;
@@ -13,6 +14,8 @@ use crate::status::{Role, Trouble, TroubleKind, few};
 
 const TURN_GAP_MAX: Duration = Duration::from_secs(5);
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
+/// Or the last quarter of a certificate's life, if that is shorter. Tools renew one when a third is left.
+const EXPIRY_NOTICE_S: i64 = 14 * 86_400;
 
 pub fn cut_off() -> Trouble {
     let text = "this node is cut off: no other validator answers it, so it can't tell how the ledgers are";
@@ -83,7 +86,20 @@ fn of_process(shared: &Shared) -> Vec<Trouble> {
             (error_ms.unsigned_abs().div_ceil(1_000), if error_ms > 0 { "ahead of" } else { "behind" });
         add(WrongClock, format!("this node's clock is wrong: it is about {seconds} s {way} the validators'"));
     }
+    let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    troubles.extend(health.certificate_valid_s.lock().clone().and_then(|valid_s| of_certificate(valid_s, now_s())));
     troubles
+}
+
+fn of_certificate(valid_s: Range<i64>, now_s: i64) -> Option<Trouble> {
+    let (kind, news) = match valid_s.end - now_s {
+        ..0 => (TroubleKind::CertificateExpired, "has expired, so clients reject it".into()),
+        left_s if left_s < EXPIRY_NOTICE_S.min((valid_s.end - valid_s.start) / 4) => {
+            (TroubleKind::CertificateExpiring, format!("expires within {} h", left_s / 3_600 + 1))
+        }
+        _ => return None,
+    };
+    Some(Trouble { kind, partition: None, text: format!("the API's certificate {news}; renew its files") })
 }
 
 fn of_partition(shared: &Shared, partition: PartitionId, vitals: &Vitals) -> Vec<Trouble> {
@@ -182,6 +198,15 @@ impl Logger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_certificate_is_a_trouble_once_it_should_have_been_renewed() {
+        use TroubleKind::*;
+        let at = |life_h: i64, age_h: i64| of_certificate(0..life_h * 3_600, age_h * 3_600).map(|trouble| trouble.kind);
+        let story = [None, Some(CertificateExpiring), Some(CertificateExpired)];
+        assert_eq!([75, 77, 91].map(|days| at(90 * 24, days * 24)), story);
+        assert_eq!([17, 19, 25].map(|hours| at(24, hours)), story);
+    }
 
     #[test]
     fn one_ledgers_clocks_dont_make_a_gateways_wrong_while_another_ledger_agrees_with_it() {

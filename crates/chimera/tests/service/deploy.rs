@@ -239,7 +239,14 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
                 site.path("a.key.unused").display()
             ),
         };
-        finish(Command::new("sh").current_dir(here("/var/lib/chimera")).args(["-c", &first])).ok();
+        let prepare = || finish(Command::new("sh").current_dir(here("/var/lib/chimera")).args(["-c", &first])).ok();
+        prepare();
+        if role == "gateway" {
+            // The kubelet applies fsGroup again after the volume has been restored.
+            let key = here("/var/lib/chimera/pod.gateway.key");
+            std::fs::set_permissions(key, PermissionsExt::from_mode(0o660)).unwrap();
+            prepare();
+        }
         let args: Vec<_> = lists(&manifest, "args")[0].iter().map(|word| here(word)).collect();
         site.spawn(name, command(&site.path("")).args(args).stderr(Stdio::null()));
     }
@@ -256,6 +263,16 @@ fn the_kubernetes_configs_make_a_network_that_certifies() {
             mounts.filter(|(path, _)| Path::new(folder).starts_with(path)).max().unwrap().1
         };
         assert_ne!(volume_of("/var/lib/chimera/data.votes"), volume_of("/var/lib/chimera/data"), "{pod}");
+    }
+}
+
+/// Without a tag, any restart would take the newest release, from which there is no way back.
+#[test]
+fn the_pods_run_this_release() {
+    for pod in ["validator", "validator-shell", "gateway", "archive"] {
+        let manifest = deployed(&format!("kubernetes/{pod}.yaml"));
+        let images = BTreeSet::from_iter(manifest.lines().filter_map(|line| line.trim().strip_prefix("image: ")));
+        assert_eq!(images, [concat!("chimera:", env!("CARGO_PKG_VERSION"))].into(), "{pod}");
     }
 }
 

@@ -28,6 +28,15 @@ fn await_in_flight(site: &Site, count: usize) {
 }
 
 #[test]
+fn a_process_outlives_a_hangup() {
+    let mut site = Site::up(&["a"]);
+    site.signal(GATEWAY, Signal::HUP);
+    site.book("after");
+    site.signal(GATEWAY, Signal::TERM);
+    assert!(site.await_exit(GATEWAY).success());
+}
+
+#[test]
 fn a_process_outlives_a_full_closed_or_stalled_log() {
     let mut site = Site::up(&["a"]);
     for trouble in ["full", "closed", "stalled"] {

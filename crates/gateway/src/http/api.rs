@@ -20,6 +20,8 @@ pub struct Api {
     pub keyring: Keyring,
     pub metrics: Metrics,
     pub registry: Registry,
+    /// It ends TLS itself, so no proxy keeps the public from any route.
+    pub is_public: bool,
     pub pending_keys: PendingKeys,
     pub pressure: Pressure,
     /// For the reads of several partitions, and the writes whose partition has yet to open.

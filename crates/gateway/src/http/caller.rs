@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::QueryRejection;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use chimera_admission::Client;
 use chimera_ops::{ErrorCode, OpError, Outcome};
@@ -64,17 +64,20 @@ pub struct Caller {
     pub holder: Arc<Holder>,
 }
 
+pub fn identify(headers: &HeaderMap, api: &Api) -> Result<(Roles, Credential), Failure> {
+    let caller = || {
+        let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
+        Some((api.keyring.roles(&credential)?, credential))
+    };
+    caller().ok_or_else(|| Failure(unauthorized("send a token of this node as `Authorization: Bearer TOKEN`")))
+}
+
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Caller, Failure> {
-        let caller = || {
-            let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-            let credential = scheme.eq_ignore_ascii_case("bearer").then(|| Credential::of(token.trim()))?;
-            Some((api.keyring.roles(&credential)?, credential))
-        };
-        let advice = "send a token of this node as `Authorization: Bearer TOKEN`";
-        let (roles, credential) = caller().ok_or_else(|| Failure(unauthorized(advice)))?;
+        let (roles, credential) = identify(&parts.headers, api)?;
         // Each new connection would make the process wait a little longer.
         api.shared.drain.admit().map_err(Failure)?;
         match parts.extensions.get::<Weak<Seat>>().and_then(Weak::upgrade).filter(|seat| seat.admit_client()) {

@@ -1,11 +1,9 @@
 //! Accepts connections, plain or TLS, and serves HTTP/1.1 and HTTP/2 on them.
 
-use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use axum::Router;
 use futures_util::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
@@ -15,8 +13,6 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -25,14 +21,13 @@ use tokio_rustls::TlsAcceptor;
 
 use super::ending::{Loan, lend};
 use super::seats::{Seat, Seats};
-use crate::config::Tls;
 use crate::shared::Drain;
 
 const HTTP2_STREAMS_MAX: u32 = 1_024;
 /// A connection's window is that of all its streams, so that one which isn't being read holds up no other.
 const HTTP2_STREAM_WINDOW: u32 = 1 << 20;
-/// The most that is buffered for an HTTP/1 connection each way, and so the longest head of a request.
-const HTTP1_BUFFER_BYTES_MAX: usize = 64 << 10;
+/// The longest head of a request, and so the most that is buffered for an HTTP/1 connection each way.
+const HEAD_BYTES_MAX: usize = 64 << 10;
 /// What a request takes besides its headers' text and its body: its task and state, and for each header an entry.
 const REQUEST_BYTES: usize = 4 << 10;
 const HEADER_BYTES: usize = 128;
@@ -47,29 +42,6 @@ const LINGER_MAX: Duration = Duration::from_secs(30);
 const LEAVING_MAX: Duration = Duration::from_millis(500);
 /// Accepting fails when the process has run out of descriptors, which takes a while to pass.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
-
-pub fn acceptor(tls: &Tls) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(&tls.certificate)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("reading the certificate {}", tls.certificate.display()))?;
-    let read_key = || {
-        // A group may read it, which is how certificate tools share a key with services.
-        ensure!(
-            std::fs::metadata(&tls.key)?.permissions().mode() & 0o007 == 0,
-            "any user may read it; run chmod o= on it"
-        );
-        Ok(PrivateKeyDer::from_pem_file(&tls.key)?)
-    };
-    let key = read_key().with_context(|| format!("reading {}", tls.key.display()))?;
-    let mut config =
-        rustls::ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("the API's certificate and key do not fit")?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(TlsAcceptor::from(Arc::new(config)))
-}
 
 pub struct Listener {
     pub tls: Option<TlsAcceptor>,
@@ -128,10 +100,11 @@ impl Listener {
         seat: &Arc<Seat>,
     ) -> Result<(), axum::BoxError> {
         let mut http = Builder::new(TokioExecutor::new());
-        http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(HTTP1_BUFFER_BYTES_MAX);
+        http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(HEAD_BYTES_MAX);
         http.http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(SILENCE_MAX)
+            .max_header_list_size(HEAD_BYTES_MAX as u32)
             .max_concurrent_streams(HTTP2_STREAMS_MAX)
             .initial_stream_window_size(HTTP2_STREAM_WINDOW)
             .initial_connection_window_size(HTTP2_STREAM_WINDOW * HTTP2_STREAMS_MAX);

@@ -2,6 +2,7 @@
 
 pub mod api;
 mod caller;
+pub mod certificate;
 pub mod coalesced;
 mod console;
 mod detour;

@@ -20,7 +20,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::api::Api;
-use super::caller::{Caller, Failure, JSON, error_json, respond};
+use super::caller::{Caller, Failure, JSON, error_json, identify, respond};
 use super::metrics::exposition;
 use super::render::Renderer;
 use super::session::Session;
@@ -231,13 +231,17 @@ async fn readyz(State(api): State<Arc<Api>>) -> (StatusCode, String) {
     }
 }
 
-/// Metrics for Prometheus.
-#[utoipa::path(get, path = "/metrics", responses(
+/// Metrics for Prometheus. Over HTTPS they need a token, since they count bookings.
+#[utoipa::path(get, path = "/metrics", security((), ("bearer" = [])), responses(
+    (status = 401, description = "`unauthorized`", body = Outcome),
     (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
 ))]
-async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, StatusCode> {
+async fn metrics(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<impl IntoResponse, Failure> {
+    if api.is_public {
+        identify(&headers, &api)?;
+    }
     let text = api.surveys.metrics.get(|| scrape(api.clone())).await;
-    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
+    Ok(text.map(|text| ([(header::CONTENT_TYPE, OPEN_METRICS)], text)).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR))
 }
 
 async fn scrape(api: Arc<Api>) -> Result<Bytes, std::fmt::Error> {

@@ -96,6 +96,8 @@ impl Vitals {
 pub struct Health {
     /// Tells this process from another with its key.
     pub process: u64,
+    /// When the API's certificate is valid, in seconds since 1970.
+    pub certificate_valid_s: Mutex<Option<std::ops::Range<i64>>>,
     probing_since: Mutex<Option<Instant>>,
     /// When another validator last answered a call, or none had to.
     answered_at: Mutex<Instant>,
@@ -106,9 +108,16 @@ pub struct Health {
 impl Health {
     pub fn new() -> Result<Health> {
         let random = chimera_node::random()?;
-        let (probing_since, twin_at, partitions) = Default::default();
+        let (certificate_valid_s, probing_since, twin_at, partitions) = Default::default();
         let process = u64::from_le_bytes(std::array::from_fn(|i| random[i]));
-        Ok(Health { process, probing_since, answered_at: Instant::now().into(), twin_at, partitions })
+        Ok(Health {
+            process,
+            certificate_valid_s,
+            probing_since,
+            answered_at: Instant::now().into(),
+            twin_at,
+            partitions,
+        })
     }
 
     /// `None` once the partition has stopped.

@@ -6,6 +6,7 @@ mod capped_pulls;
 mod cluster;
 mod floods;
 mod hearsay;
+mod https;
 mod lagging;
 mod long_outages;
 mod memory;
