@@ -22,7 +22,7 @@ of the same traffic under convoys, each at the least CPU that it could take. Bot
 
 ## The table
 
-Waits are p50 / p99 in ms. *None* means that over 1% got no answer. Every history that was recorded passed its check. The new network of 24 ledgers recorded none.
+Waits are p50 / p99 in ms. *None* means that over 1% got no answer. Where a row has two runs, the machines' figures are of the second. Every history that was recorded passed its check. The new network of 24 ledgers recorded none.
 
 | Run | Committed a second | Waits | Round trips alone | At the least prices | Cores, and at the least prices | Validators' machines, %: computing, kernel, tunnel, disk, idle | Threads waiting on each |
 |---|--:|---|---|---|---|---|--:|
@@ -76,7 +76,7 @@ The profiles below are in cores of all validators. They come from different sets
 | SHA-256 | 0.3 | 1.5 |
 | Zeroing new pages, and growing the index | 0.9 | 2.7 |
 
-A busy partition also takes two threads now. It has its own worker, while the common one still used 25 to 40% of a core for the peers that hadn't moved. And a partition moves only once its worker has *run* for half of the time, which one that is short of a core never does.
+A busy partition also takes two threads now. It has its own worker, while the common one still used 25 to 40% of a core, probably for the peers that hadn't moved. And a partition moves only once its worker has *run* for half of the time, which one that is short of a core never does.
 
 **No fix was made.** Neither thread has one hot spot. These would help, in this order:
 
@@ -84,6 +84,22 @@ A busy partition also takes two threads now. It has its own worker, while the co
 2. Let no host that leads a busy partition also lead a base chain or aggregate, and let a leader whose thread waits for a core hand off to an idler host.
 3. Win back the doubled cost of executing a plain booking.
 4. Check a gateway's decisions off its worker, and send it only the outcomes of its own batches, which are a fifth of its account's.
+
+## Twelve ledgers on one machine
+
+This is the ladder of [the manual](../docs/bench.md#standard-runs) with `--patience-ms 8000`, on 32 quiet cores and without link-time optimization. 970b2166 and d3f85e15, which times its stages and has no convoys yet, ran in turn three times.
+Both are prompt at 75 a second, and neither at 100. So the timing costs nothing that shows. Every history passed, though with no wait for pulled units to come home.
+
+| Offered a second | Build | Popular, p50 / p99 | Rare | Validators' and gateways' cores |
+|---|---|---|---|---|
+| 50 | 970b2166 | 226 to 228 / 286 to 289 | 413 to 414 / 473 to 491 | 13.3 to 14.5 |
+| | d3f85e15 | 226 to 227 / 286 to 288 | 412 / 487 to 495 | 13.1 to 13.8 |
+| 75 | 970b2166 | 230 to 233 / 312 to 330 | 433 to 436 / 541 to 547 | 20.1 to 20.7 |
+| | d3f85e15 | 230 to 232 / 303 to 317 | 431 to 434 / 495 to 547 | 19.4 to 20.3 |
+| 100 | 970b2166 | 258 to 284 / 514 to 1,018 | 469 to 518 / 813 to 1,541 | 24.5 to 24.9 |
+| | d3f85e15 | 252 to 260 / 464 to 525 | 450 to 477 / 732 to 737 | 24.1 to 24.6 |
+| 125 | 970b2166 | 460 to 743 / 1,517 to 4,727 | 706 to 958 / 1,690 to 5,411 | 25.6 to 26.1 |
+| | d3f85e15 | 531 to 720 / 1,938 to 2,865 | 809 to 1,046 / 2,427 to 3,762 | 25.6 to 26.2 |
 
 ## The stages' design
 
