@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Now, Output, Record, Replica, Timing, fakes};
+use chimera_consensus::{Config, Message, Now, Output, ReadMessage, Reads, Record, Replica, Timing, fakes};
 use chimera_inventory::Inventory;
 use chimera_store::{Durability, MemoryDirectory, Store};
 use chimera_types::{Hash, Header, Identity, PartitionId};
@@ -19,12 +19,14 @@ pub struct Cluster {
     pub partition: PartitionId,
     pub now: Now,
     pub replicas: Vec<Replica<Inventory, Store>>,
+    reads: [Reads; 4],
     disks: Vec<MemoryDirectory>,
     /// Sender, receiving seat and message.
     pub in_flight: VecDeque<(Identity, usize, Message)>,
     /// Everything that was sent, and every block that was executed or forged, newest first.
     pub sent: VecDeque<(Identity, Message)>,
     pub blocks: Vec<Header>,
+    pub last_of_reads: Option<ReadMessage>,
 }
 
 impl Cluster {
@@ -33,10 +35,12 @@ impl Cluster {
             partition,
             now: Now { monotonic: Duration::ZERO, wall_ms: 2_000_000 },
             replicas: Vec::new(),
+            reads: SEATS.map(|seed| Reads::new(secret(seed).identity(), 0)),
             disks: SEATS.map(|_| MemoryDirectory::default()).into(),
             in_flight: VecDeque::new(),
             sent: VecDeque::new(),
             blocks: Vec::new(),
+            last_of_reads: None,
         };
         for seat in 0..SEATS.len() {
             let mut store = cluster.store(seat);
@@ -68,6 +72,7 @@ impl Cluster {
             self.disks[seat] = MemoryDirectory::default();
         }
         self.replicas.insert(seat, self.open(seat));
+        self.reads[seat].forget(self.partition);
     }
 
     pub fn deliver(&mut self, from: Identity, seat: usize, message: Message) {
@@ -93,8 +98,10 @@ impl Cluster {
 
     pub fn turn(&mut self, seat: usize) {
         let (replica, from) = (&mut self.replicas[seat], secret(SEATS[seat]).identity());
+        self.reads[seat].attend(replica, self.now);
         for output in fakes::turn(replica, self.now) {
             match output {
+                Output::Row(row) => self.reads[seat].post(row, self.now.monotonic),
                 Output::Send { to, message, .. } => {
                     let seats = (0..SEATS.len()).filter(|&seat| to.contains(&secret(SEATS[seat]).identity()));
                     self.in_flight.extend(seats.map(|seat| (from, seat, message.clone())));
@@ -109,5 +116,22 @@ impl Cluster {
             }
         }
         replica.deadline();
+        self.reads[seat].tick(self.now.monotonic);
+        self.pass_on_reads(seat);
+    }
+
+    pub fn deliver_to_reads(&mut self, from: Identity, seat: usize, message: ReadMessage) {
+        self.reads[seat].receive((from, true), message, self.now.monotonic);
+        self.pass_on_reads(seat);
+    }
+
+    /// Questions and answers take no time.
+    fn pass_on_reads(&mut self, seat: usize) {
+        for (to, message) in self.reads[seat].take_messages() {
+            self.last_of_reads = Some(message.clone());
+            if let Some(there) = SEATS.iter().position(|&seed| secret(seed).identity() == to) {
+                self.deliver_to_reads(secret(SEATS[seat]).identity(), there, message);
+            }
+        }
     }
 }

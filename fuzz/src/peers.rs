@@ -64,6 +64,10 @@ pub fn peers(input: &[u8]) {
                     cluster.deliver(secret(tape.pick(&SENDERS)).identity(), seat, message);
                 }
             }
+            9 if let Some(mut message) = cluster.last_of_reads.clone() => {
+                bend_encoded(&mut message, tape);
+                cluster.deliver_to_reads(secret(tape.pick(&SENDERS)).identity(), seat, message);
+            }
             _ => drop(send_forgery(cluster, seat, tape)),
         }
     }

@@ -224,6 +224,9 @@ pub const EXTRACT_DISTRUST: Duration = ms(30_000);
 pub const FEEDER_LEFT_FOR: Duration = ms(30_000);
 /// How often a read's round also asks those who have stopped answering.
 pub const RECALL_INTERVAL: Duration = ms(2_000);
+/// How long a process lets reads gather after a round, for each validator that it has asked, and at most.
+pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
+pub const ROUND_REST_MAX: Duration = ms(25);
 /// How long after its round trip an answer is overdue.
 pub const ANSWER_LATE_BY: Duration = ms(100);
 /// How long after the last read a replica still asks.

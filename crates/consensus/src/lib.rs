@@ -8,7 +8,7 @@
 //! 1. Call any of [`Replica::receive`], [`Replica::peer_down`], [`Replica::submit`] and the other inputs.
 //! 2. Call [`Replica::tick`].
 //! 3. Handle [`Replica::outputs`]. The blocks that they name stay in the replica and the application until the next tick.
-//! 4. Let the process's [`Lookout`] attend the replica.
+//! 4. Let the process's [`Lookout`] attend the replica. Its [`Reads`] does so before a turn that it has asked for.
 //! 5. Sleep until there is input, or until [`Replica::deadline`].
 //!
 //! Only `replica.rs` and `replica/` implement [`Replica`], and no other module has access to it. `facts.rs` answers the questions that
@@ -28,7 +28,8 @@
 //! | `sync/` | whom to ask for blocks, headers and pieces of snapshots |
 //! | `rejoin/` | when a restarted validator may vote again |
 //! | `salvage.rs`, `leaps.rs`, `witnesses.rs` | a replica's part in a recovery, and who can vouch that it loses nothing |
-//! | `gossip/`, `reader.rs` | statuses and subscriptions, and the rounds of linearizable reads |
+//! | `gossip/` | statuses and subscriptions |
+//! | `reader.rs`, `reads/` | a replica's linearizable reads, and the questions and answers of all of a process's |
 //! | `followers.rs`, `credentials.rs`, `extracts.rs` | the gateways that follow a validator, and what they are sent in place of blocks |
 //! | `schedule.rs`, `durations.rs` | when the next tick is due, and the table of every wait |
 //! | `quota.rs` | bounds on what another ledger can make a replica hold |
@@ -70,6 +71,7 @@ mod placement;
 mod proposer;
 mod quota;
 mod reader;
+mod reads;
 mod rejoin;
 mod replica;
 mod safety;
@@ -94,6 +96,7 @@ pub use message::*;
 pub use output::*;
 pub use proposer::Busiest;
 pub use quota::Payer;
+pub use reads::{Answer, Claim, Question, ReadMessage, Reads, Row};
 pub use rejoin::decode_last_votes;
 pub use replica::Replica;
 pub use safety::acceptor;

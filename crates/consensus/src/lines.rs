@@ -59,11 +59,6 @@ impl Lines {
         }
     }
 
-    /// Whether the heights that a validator gives for a ledger may be those of another chain.
-    pub fn is_in_doubt(&self, validator: Identity, ledger: LedgerId) -> bool {
-        self.0.contains_key(&(validator, ledger))
-    }
-
     pub fn differs(&self, validator: Identity, ledger: LedgerId) -> bool {
         self.0.get(&(validator, ledger)) == Some(&Doubt::Differs)
     }

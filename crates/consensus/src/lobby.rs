@@ -54,7 +54,7 @@ impl Lobby {
     pub fn keep(&mut self, from: Identity, message: &Message, now: Duration) -> bool {
         let Some(guest) = self.guests.get_mut(&from) else { return false };
         guest.heard_at = now;
-        if matches!(message, Message::Follow { .. } | Message::Ask { .. }) {
+        if matches!(message, Message::Follow { .. } | Message::Reading) {
             match guest.questions.iter_mut().find(|old| discriminant(*old) == discriminant(message)) {
                 Some(old) => *old = message.clone(),
                 None => guest.questions.push(message.clone()),
@@ -113,15 +113,16 @@ mod tests {
     fn a_followers_last_messages_come_back_in_order_once_its_key_is_accepted() {
         let (mut lobby, now) = (Lobby::default(), Duration::ZERO);
         let keys = |account| vec![(peer(account), Signature([0; 64]))];
-        assert!(!lobby.keep(peer(9), &Message::Ask { round: 0 }, now));
-        for message in [Message::Ask { round: 1 }, Message::Ask { round: 2 }, Message::Unknown] {
+        let follow = |proposals| Message::Follow { proposals, dormant: false };
+        assert!(!lobby.keep(peer(9), &Message::Reading, now));
+        for message in [follow(false), follow(true), Message::Unknown] {
             lobby.seat(peer(9), keys(1), now);
             assert!(lobby.keep(peer(9), &message, now));
         }
         lobby.seat(peer(10), keys(2), now);
         assert_eq!(lobby.admit(1, now, |_| false), []);
         let admitted = lobby.admit(2, now, |key| *key == peer(1));
-        assert_eq!(admitted, [(peer(9), Message::Introduce(keys(1))), (peer(9), Message::Ask { round: 2 })]);
+        assert_eq!(admitted, [(peer(9), Message::Introduce(keys(1))), (peer(9), follow(true))]);
         assert_eq!(lobby.admit(3, FOLLOWER_LEASE, |_| true), []);
     }
 

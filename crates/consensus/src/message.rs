@@ -62,14 +62,8 @@ pub enum Message {
     /// A peer that lacks the piece answers with its snapshot.
     FetchPiece(Hash),
     Piece(Bytes),
-    /// Asks, for linearizable reads, how high each ledger may have decided.
-    Ask {
-        round: u64,
-    },
-    Answer {
-        round: u64,
-        heights: Vec<(LedgerId, Height)>,
-    },
+    /// The sender has linearizable reads that need the receiver's row; see [`crate::Reads`].
+    Reading,
     Ping {
         sent_us: u64,
     },
@@ -185,10 +179,7 @@ impl Message {
     pub(crate) fn is_light(&self) -> bool {
         match self {
             Message::Vote(vote, _) => matches!(vote.statement.kind, Kind::OneB | Kind::TwoA),
-            Message::AuthenticatedPolka { .. }
-            | Message::Ask { .. }
-            | Message::Answer { .. }
-            | Message::Ping { .. } => true,
+            Message::AuthenticatedPolka { .. } | Message::Reading | Message::Ping { .. } => true,
             _ => false,
         }
     }
@@ -203,7 +194,7 @@ impl Message {
             Message::Vote(vote, _) => is_latest(&vote.statement.ballot),
             Message::Quorum(quorum) | Message::AuthenticatedPolka { polka: quorum, .. } => is_plain(quorum),
             Message::Ack { lack, .. } => !matches!(lack, Lack::Proposals { resend: true, .. }),
-            Message::Ask { .. } | Message::Answer { .. } | Message::Ping { .. } | Message::Pong { .. } => true,
+            Message::Reading | Message::Ping { .. } | Message::Pong { .. } => true,
             _ => false,
         }
     }

@@ -46,6 +46,8 @@ pub enum Output {
     Evidence(Arc<Evidence>),
     /// A leader, mode, set or standing has changed; see `status`.
     Changed,
+    /// For [`crate::Reads::post`], before any later output is handled.
+    Row(crate::Row),
     /// More reads are fresh; see `read_is_fresh`.
     ReadsFresh,
     /// A peer, perhaps an unknown one, has sent [`Message::RollCall`].

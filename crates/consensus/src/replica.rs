@@ -5,6 +5,7 @@ mod archive;
 mod damage;
 mod dormancy;
 mod newcomers;
+mod reading;
 mod recovery;
 mod sides;
 
@@ -140,7 +141,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Introduce(keys) => self.on_introduction(from, keys),
             Message::SubmitAhead(entry, awaited) => self.on_submit_ahead(from, entry, awaited),
             Message::Permit(permit) => contacts!(self).on_permit(from, &permit),
-            Message::Follow { .. } | Message::Ask { .. } if is_seated => {}
+            Message::Follow { .. } | Message::Reading if is_seated => {}
             _ if !is_known => {
                 gossiping!(self).with_gossip(|gossip, around| gossip.on_unknown_peer(around, from, &message))
             }
@@ -197,20 +198,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             Message::Headers(ledger, headers) => self.ancestry.on_headers(from, ledger, &headers, now.monotonic),
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
-            Message::Ask { round } => {
-                gossiping!(self).with_gossip(|gossip, around| gossip.before_answer(around, from));
-                submitting!(self).on_ask(from, round)
-            }
-            Message::Answer { round, mut heights } => {
-                heights.retain(|&(ledger, _)| !self.cx.members.lines().is_in_doubt(from, ledger));
-                let is_higher =
-                    |&(ledger, height): &_| self.cx.ledgers().contains(&ledger) && height > self.decided(ledger).0;
-                if heights.iter().any(is_higher) {
-                    self.reader.note_higher_answer(&self.cx);
-                    self.schedule.want_tick_if(self.is_dormant());
-                }
-                self.schedule.want_tick_if(self.reader.on_answer(&self.cx, from, round, &heights));
-            }
+            Message::Reading => self.on_reading(from),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
             Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
@@ -269,7 +257,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.serve_lobby();
         receiving!(self).advance_fetches();
         self.ancestry.on_timer(&self.cx, self.chain.tree(), &self.detector, &mut self.outbox);
-        self.reader.on_tick(facts!(self), &mut self.outbox);
         let known = self.cx.ledgers().iter().map(|&ledger| Known {
             ledger,
             view: self.pacemaker.view(ledger),
@@ -347,7 +334,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let sooner = [
             self.aggregator.deadline(),
             leading::deadline(facts!(self), &*self.app, &self.proposer, &self.mempool),
-            self.reader.deadline(facts!(self)),
+            self.reader.has_unposted_read().then_some(now),
             self.ancestry.deadline(),
             // Whoever has a decision that a dormant replica lacks has another digest.
             self.verdicts.deadline().filter(|_| !self.is_dormant()),
@@ -365,7 +352,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
-        let outputs = egress!(self).filter(self.outbox.take());
+        let mut outputs = egress!(self).filter(self.outbox.take());
+        outputs.splice(..0, self.new_row());
         if !self.cx.members.is_deserted() || facts!(self).is_handing_over() {
             return outputs;
         }
@@ -673,7 +661,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             penalties: Penalties::default(),
             proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.quota_bytes, cx.ledgers().len()),
-            reader: Reader::new(&cx.config.nonce),
+            reader: Reader::default(),
             rejoin: Rejoin::new(cx.config.nonce, Standings::default()),
             schedule: Schedule::new(now.monotonic),
             storage: Storage::new(disk, &survey),

@@ -25,6 +25,8 @@ pub enum Trunk {
     Common(u8),
     /// For what concerns no one partition.
     Process,
+    /// For the questions of linearizable reads, each of which names many partitions.
+    Reads,
 }
 
 impl Trunk {
@@ -41,6 +43,7 @@ impl Trunk {
             Trunk::Own(partition) => [&[0], &tag(partition, &[])[..]].concat(),
             Trunk::Common(number) => vec![1, number],
             Trunk::Process => vec![2],
+            Trunk::Reads => vec![3],
         };
         std::array::from_fn(|i| start.get(i).copied().unwrap_or(0))
     }
@@ -50,6 +53,7 @@ impl Trunk {
             [0, ..] => Some(Trunk::Own(read_tag(&bytes[1..])?.0)),
             [1, number @ 0..COMMON_TRUNKS, ..] => Some(Trunk::Common(number)),
             [2, ..] => Some(Trunk::Process),
+            [3, ..] => Some(Trunk::Reads),
             _ => None,
         }
     }

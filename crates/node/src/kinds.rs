@@ -31,6 +31,11 @@ impl Kinds {
         registry.register_collector(Box::new(Signatures));
     }
 
+    /// For a message that no one partition sends.
+    pub fn note_sent(&self, kind: &'static str) {
+        self.messages.get_or_create(&[("kind", kind)]).inc();
+    }
+
     pub fn counter(&self, me: Identity, ledgers: usize) -> KindCounter {
         KindCounter { kinds: self.clone(), me, ledgers, messages: BTreeMap::new(), last_proposed: None }
     }

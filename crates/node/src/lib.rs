@@ -47,6 +47,7 @@ mod peers;
 mod permit;
 mod pool;
 mod rate_limiter;
+mod reads;
 mod relayer;
 mod report;
 pub mod roll;

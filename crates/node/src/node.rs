@@ -20,6 +20,7 @@ use crate::lookout::{self, SharedLookout};
 use crate::metrics::Metrics;
 use crate::partners::open_lineages;
 use crate::pool::Pools;
+use crate::reads::{self, SharedReads};
 use crate::sides::Sides;
 use crate::worker::{self, Porch};
 use crate::{Config, Handle, Hook, Replica, read_checkpoint_for, read_key, read_network_of};
@@ -176,6 +177,7 @@ impl<R: Send + 'static> Node<R> {
         let endpoints = (0..COMMON_TRUNKS).map(|number| transport.endpoint(Trunk::Common(number)));
         let endpoints: Vec<_> = endpoints.collect::<Result<_, _>>()?;
         let lookouts_endpoint = transport.endpoint(Trunk::Process)?;
+        let reads_endpoint = transport.endpoint(Trunk::Reads)?;
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
@@ -188,6 +190,7 @@ impl<R: Send + 'static> Node<R> {
             make_hook: Box::new(make_hook),
             contacts: Default::default(),
             lookout: SharedLookout::new(&lookouts_endpoint)?,
+            reads: SharedReads::new(identity, &reads_endpoint)?,
             pools: Pools::new(&shared.shutdown),
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
@@ -223,6 +226,8 @@ impl<R: Send + 'static> Node<R> {
         (0..).zip(endpoints).try_for_each(|(number, endpoint)| worker::start_common(&launcher, number, endpoint))?;
         let watching = launcher.clone();
         launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
+        let answering = launcher.clone();
+        launcher.spawn("reads".into(), move || reads::run(&answering, reads_endpoint))?;
         launcher.start_wanted()?;
         launcher.recall_lineages();
         launcher.recall_cases()?;

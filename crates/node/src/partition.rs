@@ -286,6 +286,9 @@ impl<H: Hook> Partition<H> {
         if self.id.is_opened() && (is_rung || !self.has_begun) && !self.launcher.mirrors() {
             self.has_begun = self.launcher.begin_sides(replica, self.now());
         }
+        if is_rung {
+            self.launcher.reads.attend(replica, self.now());
+        }
         self.release_synced(replica, &mut tools.links)?;
         self.take_inputs(replica, tools, events);
         if self.handle_outputs(replica, tools)?
@@ -469,6 +472,7 @@ impl<H: Hook> Partition<H> {
             match output {
                 Output::Send { to, message, durable: true } => self.storage.hold(replica.disk_mut(), (to, message)),
                 Output::Send { to, message, durable: false } => self.send(&mut tools.links, (to, message)),
+                Output::Row(row) => self.launcher.post_row(row),
                 Output::Snapshot(job) => self.storage.start_snapshot(job, replica.disk_mut().pieces())?,
                 other => news.push(other),
             }

@@ -307,9 +307,6 @@ impl World {
             Message::AuthenticatedPolka { polka, .. } if self.dice.percent(70) => polka.signature.0[0] ^= 1,
             Message::AuthenticatedPolka { mac, .. } => mac.0 ^= 1,
             Message::Vote(_, macs) if self.dice.percent(5) => macs.iter_mut().for_each(|mac| mac.0 ^= 1),
-            Message::Answer { heights, .. } => {
-                heights.iter_mut().for_each(|(_, height)| *height = self.dice.pick(&[0, 0, Height::MAX]));
-            }
             Message::Status(status) => {
                 status.quorums.clear();
                 status.your_vote = None;

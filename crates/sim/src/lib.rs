@@ -32,6 +32,7 @@ mod overlap;
 mod privacy;
 mod process;
 mod pulling;
+mod questions;
 mod queueing;
 mod reads;
 mod restarts;

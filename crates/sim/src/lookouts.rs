@@ -5,15 +5,17 @@ use std::time::Duration;
 use chimera_consensus::{Errands, Herald, Pulse, Tidings};
 use chimera_types::Identity;
 
-use crate::Path;
 use crate::process::ProcessId;
+use crate::questions::ReadInput;
 use crate::world::{Event, Micros, Seat, World};
+use crate::{Path, Verdict};
 
 pub enum Sight {
     Pulse(Identity, Pulse),
     Tidings(Identity, Tidings),
     PeerDown(Identity),
     Timer,
+    Reads(ReadInput),
 }
 
 impl World {
@@ -21,15 +23,16 @@ impl World {
         self.schedule(at, Event::Sight { process, life: self.processes[process].life, sight });
     }
 
-    pub fn take_sight(&mut self, id: ProcessId, life: u32, sight: Sight) {
+    pub fn take_sight(&mut self, id: ProcessId, life: u32, sight: Sight) -> Verdict {
         if let Sight::Pulse(from, pulse) = &sight {
             self.trace(|| format!("{} <{} {pulse:x?}", self.processes[id].name, self.name_of(from)));
         }
         let (process, now) = (&mut self.processes[id], Duration::from_micros(self.now));
         match sight {
-            _ if process.life != life || !process.up => return,
+            _ if process.life != life || !process.up => return Ok(()),
             _ if process.paused_until > self.now => {
-                return self.schedule_sight(self.processes[id].paused_until, id, sight);
+                self.schedule_sight(self.processes[id].paused_until, id, sight);
+                return Ok(());
             }
             Sight::Pulse(from, pulse) => process.lookout.receive(from, pulse, now),
             Sight::Tidings(_, Tidings::Handovers(page)) => {
@@ -42,7 +45,11 @@ impl World {
                     self.send_to_lookout(id, from, |me| Sight::Tidings(me, answer));
                 }
             }
-            Sight::PeerDown(peer) => process.lookout.peer_down(peer),
+            Sight::PeerDown(peer) => {
+                process.lookout.peer_down(peer);
+                self.reads_lose(id, peer)?;
+            }
+            Sight::Reads(input) => self.take_read_input(id, input)?,
             Sight::Timer => {
                 process.lookout.tick(process.now(self.now));
                 let next = process.lookout.deadline().as_micros() as Micros;
@@ -53,6 +60,7 @@ impl World {
             }
         }
         self.run_errands(id);
+        Ok(())
     }
 
     pub fn attend(&mut self, seat: Seat) {

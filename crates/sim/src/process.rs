@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, History, Lookout, Message, Now, Record};
+use chimera_consensus::{Config, History, Lookout, Message, Now, Reads, Record};
 use chimera_inventory::{ColdStorage, Inventory};
 use chimera_node::{Parcel, Relayer, Replica};
 use chimera_store::{Durability, Job, MemoryDirectory, Store, Ticket};
@@ -67,6 +67,9 @@ pub struct Process {
     /// Counts its crashes.
     pub life: u32,
     pub lookout: Lookout,
+    pub reads: Reads,
+    /// The timer of those.
+    pub reads_at: Option<Micros>,
     pub hosts: BTreeMap<PartitionId, Host>,
     /// For partitions that haven't started.
     pub parcels: Vec<(PartitionId, Parcel)>,
@@ -94,7 +97,7 @@ pub struct Host {
 
 impl Process {
     pub fn all(cast: &Cast, dice: &mut Dice) -> Vec<Process> {
-        let mut new = |name: String, secret, validator: Option<ValidatorId>| Process {
+        let mut new = |name: String, secret: &'static Secret, validator: Option<ValidatorId>| Process {
             name,
             secret,
             region: cast.cards[validator.unwrap_or_else(|| dice.below(cast.cards.len()))].region.clone(),
@@ -121,6 +124,8 @@ impl Process {
             up: false,
             life: 0,
             lookout: Lookout::default(),
+            reads: Reads::new(secret.identity(), 0),
+            reads_at: None,
             hosts: BTreeMap::new(),
             parcels: Vec::new(),
         };
@@ -269,6 +274,7 @@ impl World {
             backlog,
         };
         process.hosts.insert(partition, host);
+        process.reads.forget(partition);
         self.attend(seat);
         self.check_standing(seat, &contents)
     }
@@ -345,6 +351,7 @@ impl World {
         let process = &mut self.processes[id];
         (process.life, process.paused_until, process.parcels) = (process.life + 1, 0, Vec::new());
         process.sides = Sides::default();
+        (process.reads, process.reads_at) = (Reads::new(process.secret.identity(), process.life.into()), None);
         for (partition, host) in std::mem::take(&mut process.hosts) {
             let disk = &process.disks[slot(partition)];
             disk.fail_after(self.dice.below(4), std::io::ErrorKind::Other);

@@ -68,6 +68,7 @@ impl World {
         let replica = &mut host.replica;
         process.sides.births.begin_left_sides(replica, now);
         host.relayer.before_tick(replica, Duration::from_micros(self.now));
+        process.reads.attend(replica, now);
         replica.tick(now);
         for output in replica.outputs() {
             self.trace_output(seat, &output);
@@ -163,6 +164,7 @@ impl World {
             }
             Output::Noted(Note::BadExtract(validator, problem)) => self.judge_bad_extract(&validator, &problem)?,
             Output::Noted(note) => self.take_note(seat, note)?,
+            Output::Row(row) => self.post_row(seat, row)?,
             Output::Changed => self.notice_membership(seat)?,
             Output::RollCall { from, .. } => self.hear_a_rumour(seat, from)?,
             Output::Dropped(_) | Output::ReadsFresh => {}
@@ -220,6 +222,7 @@ impl World {
             if let Message::Vote(vote, _) = &message {
                 self.store_last_votes(seat, |replica| replica.note_last_vote(vote));
                 self.note_logged_vote(seat, &vote.statement);
+                self.check_row_before(seat, &vote.statement)?;
             }
             self.emit(seat, &to, message)?;
         }

@@ -184,7 +184,7 @@ impl World {
             self.events += 1;
             ensure!(self.events < EVENTS_MAX, "the run has taken {EVENTS_MAX} events");
             match event {
-                Event::Sight { process, life, sight } => self.take_sight(process, life, sight),
+                Event::Sight { process, life, sight } => self.take_sight(process, life, sight)?,
                 Event::Restart(process) => self.start(process)?,
                 Event::Input { seat, life, input } => {
                     let process = &self.processes[seat.process];

@@ -1,9 +1,7 @@
 //! What a message costs between two machines: the card's queue, the way, a new connection, and lost packets.
 
 use std::collections::HashMap;
-use std::rc::Rc;
 
-use chimera_consensus::Message;
 use chimera_types::Identity;
 
 use crate::world::{Event, Health, Input, SeatId, World};
@@ -63,11 +61,10 @@ impl World {
         Micros::from(self.layout.round_trips_ms[from][to]) * if self.scenario.noisy { MS * 102 / 100 } else { MS }
     }
 
-    pub fn send(&mut self, seat: SeatId, peer: &Identity, message: &Rc<Message>, bytes: u64, at: Micros) {
+    pub fn send(&mut self, seat: SeatId, peer: &Identity, input: Input, bytes: u64, at: Micros) {
         let Some(&there) = self.seat_of.get(&(*peer, self.seats[seat].partition)) else { return };
         let ends = [seat, there].map(|seat| self.seats[seat].process);
         let [sender, receiver] = ends.map(|process| &self.layout.processes[process]);
-        let input = Input::Message(sender.secret.identity(), message.clone(), bytes);
         if seat == there {
             return self.schedule(at, Event::Input(seat, input));
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use chimera_consensus::{Message, Note, Now, Output, Replica};
+use chimera_consensus::{Message, Note, Now, Output, Reads, Replica};
 use chimera_types::testing::take_simulated_work;
 use chimera_types::{Identity, PartitionId};
 
@@ -32,6 +32,8 @@ pub struct Seat {
     pub process: usize,
     pub partition: PartitionId,
     pub replica: Replica<Counter, Log>,
+    /// A real process has one for all of its partitions, on a thread of its own.
+    reads: Reads,
     pub stalls: Stalls,
     inbox: VecDeque<Input>,
     busy_until: Micros,
@@ -43,11 +45,12 @@ pub struct Seat {
 }
 
 impl Seat {
-    pub fn new(process: usize, partition: PartitionId, replica: Replica<Counter, Log>) -> Seat {
+    pub fn new((process, me): (usize, Identity), partition: PartitionId, replica: Replica<Counter, Log>) -> Seat {
         let (inbox, held) = Default::default();
         Seat {
             process,
             partition,
+            reads: Reads::new(me, replica.now().monotonic.as_micros() as u64),
             replica,
             stalls: Stalls::default(),
             inbox,
@@ -82,7 +85,7 @@ impl World {
         let own = |from: &Identity| *from == self.identity(seat);
         let hears = match self.health[self.seats[seat].process] {
             Health::Well => true,
-            Health::Deaf => !matches!(&input, Input::Message(from, ..) if !own(from)),
+            Health::Deaf => !matches!(&input, Input::Message(from, ..) | Input::Reads(from, ..) if !own(from)),
             Health::Dead | Health::Silent => false,
         };
         if hears {
@@ -128,9 +131,18 @@ impl World {
                     watch.spent_ns += FRAME_NS + bytes * RECEIVED_BYTE_NS;
                     state.replica.receive(from, Rc::unwrap_or_clone(message), started);
                 }
-                Input::PeerDown(peer) => state.replica.peer_down(peer, started),
+                Input::Reads(from, message, bytes) => {
+                    watch.spent_ns += FRAME_NS + bytes * RECEIVED_BYTE_NS;
+                    state.reads.receive((from, true), message, started.monotonic);
+                }
+                Input::PeerDown(peer) => {
+                    state.replica.peer_down(peer, started);
+                    state.reads.peer_down(peer, started.monotonic);
+                }
             }
         }
+        state.reads.take_turns();
+        state.reads.attend(&mut state.replica, started);
         self.handle_outputs(seat, &mut watch);
         self.seats[seat].replica.tick(clock(watch.now()));
         self.handle_outputs(seat, &mut watch);
@@ -138,14 +150,25 @@ impl World {
             self.submit_batches(seat);
             self.handle_outputs(seat, &mut watch);
         }
+        self.serve_reads(seat, &mut watch);
 
         self.tally.cpu += watch.now() - watch.started_at;
         self.machines[machine].cores[core] = watch.now();
         let state = &mut self.seats[seat];
         state.busy_until = watch.now();
-        let deadline = state.replica.deadline().saturating_sub(clock(0).monotonic).as_micros() as Micros + 1;
-        let next = if state.inbox.is_empty() { deadline } else { now };
+        let deadline = state.reads.deadline().into_iter().fold(state.replica.deadline(), Duration::min);
+        let deadline = deadline.saturating_sub(clock(0).monotonic).as_micros() as Micros + 1;
+        let next = if state.inbox.is_empty() && state.reads.take_turns().is_empty() { deadline } else { now };
         self.wake(seat, next);
+    }
+
+    fn serve_reads(&mut self, seat: SeatId, watch: &mut Stopwatch) {
+        self.seats[seat].reads.tick(clock(watch.now()).monotonic);
+        for (peer, message) in self.seats[seat].reads.take_messages() {
+            let bytes = borsh::object_length(&message).expect("messages can be encoded") as u64;
+            watch.spent_ns += FRAME_NS + bytes * SENT_BYTE_NS;
+            self.send(seat, &peer, Input::Reads(self.identity(seat), message, bytes), bytes, watch.now());
+        }
     }
 
     fn handle_outputs(&mut self, seat: SeatId, watch: &mut Stopwatch) {
@@ -159,6 +182,7 @@ impl World {
                 Output::Send { to, message, durable: false } => self.send_all(seat, &to, message, watch),
                 Output::Committed { block, .. } => self.on_committed(seat, &block, watch.now()),
                 Output::Decided { block, .. } => self.on_decided(seat, &block, watch.now()),
+                Output::Row(row) => self.seats[seat].reads.post(row, clock(watch.now()).monotonic),
                 Output::Changed => self.on_changed(seat),
                 Output::Noted(note) => {
                     self.tally.timeouts += u64::from(matches!(note, Note::TimedOut(_)));
@@ -200,7 +224,7 @@ impl World {
         let message = Rc::new(message);
         for peer in to {
             watch.spent_ns += FRAME_NS + bytes * SENT_BYTE_NS;
-            self.send(seat, peer, &message, bytes, watch.now());
+            self.send(seat, peer, Input::Message(self.identity(seat), message.clone(), bytes), bytes, watch.now());
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
-use chimera_consensus::{Config, Message, Record, Replica, Timing};
+use chimera_consensus::{Config, Message, ReadMessage, Record, Replica, Timing};
 use chimera_types::{Hash, Identity, PartitionId};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rand_xoshiro::rand_core::{Rng, SeedableRng};
@@ -23,6 +23,8 @@ pub type SeatId = usize;
 pub enum Input {
     /// With its sender and its size.
     Message(Identity, Rc<Message>, u64),
+    /// The same, for the seat's reads.
+    Reads(Identity, ReadMessage, u64),
     PeerDown(Identity),
 }
 
@@ -123,7 +125,7 @@ impl World {
                 Record::Born.append_to(&mut log);
                 seat_of.insert((process.secret.identity(), partition), seats.len());
                 seats.push(Seat::new(
-                    id,
+                    (id, process.secret.identity()),
                     partition,
                     Replica::open(config, Counter::default(), log, clock(0)).expect("the log is new"),
                 ));
@@ -175,7 +177,7 @@ impl World {
             let mut replica = Replica::open(config, Counter::default(), log, clock(now)).expect("the log is its own");
             *replica.app_mut() = Counter::default();
             let stalls = std::mem::take(&mut old.stalls);
-            *old = Seat::new(process, old.partition, replica);
+            *old = Seat::new((process, self.layout.processes[process].secret.identity()), old.partition, replica);
             old.stalls = stalls;
             self.links.close(seat);
             self.wake(seat, now);

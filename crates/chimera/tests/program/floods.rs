@@ -47,7 +47,7 @@ impl Flooder {
         // Only a follower gets a pong.
         let (question, answer) = match account {
             Some(_) => (Message::Ping { sent_us: 1 }, Message::Pong { sent_us: 1 }),
-            None => (Message::Ask { round: 1 }, Message::Unknown),
+            None => (Message::Reading, Message::Unknown),
         };
         let mut events = Vec::new();
         eventually("every validator's answer", || {

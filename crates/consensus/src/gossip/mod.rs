@@ -32,8 +32,6 @@ pub(crate) struct Gossip {
     prompted_at: BTreeMap<Identity, Duration>,
     /// Each is shown its own, so that it can tell whether its log is old.
     last_votes: BTreeMap<Identity, Vote>,
-    /// The peers whose last status had no other line of handovers than this replica's.
-    in_line: BTreeSet<Identity>,
 }
 
 /// What a status is made from, and where it goes.
@@ -55,7 +53,7 @@ pub(crate) struct Comparison {
 }
 
 /// Returns whether a peer's line differs for every ledger. It can't tell that from the status of a later set.
-fn show_lines_if_estranged(cx: &Context, outbox: &mut Outbox, peer: Identity, sides: &[SideStatus]) -> bool {
+pub(crate) fn show_lines_if_estranged(cx: &Context, outbox: &mut Outbox, peer: Identity, sides: &[SideStatus]) -> bool {
     let is_estranged = sides.iter().all(|side| lines::differs(cx.sets(), side.set, side.line));
     let behind = sides.iter().filter(|side| is_estranged && cx.sets().has_retired(side.set));
     behind.for_each(|side| cx.members.on_fetch_line(peer, side.set, outbox));
@@ -70,21 +68,6 @@ impl Gossip {
     pub fn forget(&mut self, peer: &Identity) {
         self.prompted_at.remove(peer);
         self.last_votes.remove(peer);
-        self.in_line.remove(peer);
-    }
-
-    /// Returns whether the peer's line of handovers differs for every ledger. It is then told so.
-    pub fn on_lines(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, sides: &[SideStatus]) -> bool {
-        let differing = sides.iter().filter(|side| lines::differs(cx.sets(), side.set, side.line)).count();
-        _ = if differing == 0 { self.in_line.insert(from) } else { self.in_line.remove(&from) };
-        show_lines_if_estranged(cx, outbox, from, sides)
-    }
-
-    /// A reader must know of which chain an answer's heights are.
-    pub fn before_answer(&self, around: &mut Surroundings, reader: Identity) {
-        if !self.in_line.contains(&reader) && around.facts.cx.sets().latest_ids().iter().any(|set| set.epoch > 0) {
-            self.send_status(around, [reader], true);
-        }
     }
 
     pub fn send_status(&self, around: &mut Surroundings, to: impl IntoIterator<Item = Identity>, reply: bool) {
@@ -144,7 +127,7 @@ impl Gossip {
                 }
             }
             Message::Follow { .. }
-            | Message::Ask { .. }
+            | Message::Reading
             | Message::Submit(_)
             | Message::SubmitAfter(..)
             | Message::Complain(_)

@@ -167,7 +167,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Followers greet a restarted validator in all of its partitions at once, which shows no work in any.
     pub(super) fn rejoin_if_needed_for(&mut self, from: &Identity, message: &Message) {
         let shows_work = match message {
-            Message::Submit(_) | Message::SubmitAfter(..) | Message::Complain(_) | Message::Ask { .. } => true,
+            Message::Submit(_) | Message::SubmitAfter(..) | Message::Complain(_) | Message::Reading => true,
             Message::RollCall(_) => false,
             _ => self.is_validator(from),
         };

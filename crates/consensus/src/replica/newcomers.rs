@@ -28,6 +28,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(super) fn on_introduction(&mut self, from: Identity, keys: Vec<(Identity, Signature)>) {
         contacts!(self).on_introduction(from, &keys);
+        if self.knows(&from) {
+            self.reader.admit(&self.cx, from);
+        }
         if self.cx.config.partition.is_opened() && keys.iter().all(|(key, _)| self.app.party_of(key).is_none()) {
             self.lobby.seat(from, keys, self.cx.now.monotonic);
         }

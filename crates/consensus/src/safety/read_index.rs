@@ -4,125 +4,129 @@
 //! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
 //! has decided. A false height only keeps its own answer from counting.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Hash, Height, Identity, LedgerId};
+use chimera_types::{Committee, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
 
-use super::acceptor::{Chains, Mark};
-use crate::context::Context;
+use super::acceptor::Chains;
+use crate::facts::Facts;
 
 const ROUNDS_MAX: usize = 64;
 
-#[derive(Default)]
-struct Count {
-    /// The weight whose answers are decided here.
-    covered: u64,
-    ahead: Vec<(Height, u64)>,
+/// For each of a partition's ledgers, in their order.
+pub(crate) type BySlot<T> = [T; LEDGERS_PER_PARTITION_MAX];
+
+/// Where a replica stands on one ledger's chain.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct Heights {
+    /// What it answers. It is `None` while its log may lack a lock.
+    pub locked: Option<Height>,
+    /// Answers up to this count. None does until it has decided the last handover, since a new set answers only for the
+    /// blocks after that, which its members may not even have heard of.
+    pub decided: Option<Height>,
+}
+
+impl Heights {
+    pub fn of(Facts { cx, chain, voter, rejoin, snapshots, .. }: Facts, ledger: LedgerId) -> Heights {
+        let handed_over_at = cx.sets().last_handover(ledger).map_or(0, |handover| handover.header.draft.height);
+        let (decided, lock) = (chain.decided(ledger).0, voter.votes(ledger).lock.map_or(0, |lock| lock.height));
+        let may_answer = rejoin.is_ready(ledger) && !snapshots.has_diverged();
+        Heights {
+            locked: may_answer.then_some(lock.max(decided).max(handed_over_at)),
+            decided: (handed_over_at <= decided).then_some(decided),
+        }
+    }
+}
+
+/// Names a line of handovers in an answer, whose heights mean nothing on another. Nobody gains by forging one, since a
+/// faulty validator can give any height anyway.
+pub(crate) fn line_tag(line: Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| line.0[index]))
+}
+
+/// A round of the process, and the last of the replica's reads that had begun before it.
+#[derive(Debug, Default, Clone, Copy, PartialEq)]
+pub(crate) struct Barrier {
+    pub round: u64,
+    pub read: u64,
 }
 
 struct Round {
-    id: u64,
+    barrier: Barrier,
     asked_at: Duration,
-    answered: BTreeSet<Identity>,
-    counts: BTreeMap<LedgerId, Count>,
+    /// For each seat, a bit for each slot that it has answered for.
+    answered: Vec<u8>,
+    /// The weight whose answers are decided here.
+    covered: BySlot<u64>,
+    /// The slot, seat and height of each other answer.
+    ahead: Vec<(usize, usize, Height)>,
 }
 
+/// The rounds of one partition, under one committee.
 #[derive(Default)]
 pub(crate) struct ReadIndex {
-    last_round: u64,
     rounds: VecDeque<Round>,
-    fresh: BTreeMap<LedgerId, u64>,
-}
-
-/// What a validator with this lock answers. A retired one gives the height of a handover that the asker may not know of.
-pub(crate) fn answer(cx: &Context, chain: &impl Chains, ledger: LedgerId, lock: Option<Mark>) -> Height {
-    lock.map_or(0, |lock| lock.height).max(chain.decided(ledger).0).max(handed_over_at(cx, ledger))
-}
-
-fn handed_over_at(cx: &Context, ledger: LedgerId) -> Height {
-    cx.sets().last_handover(ledger).map_or(0, |handover| handover.header.draft.height)
+    fresh: BySlot<Barrier>,
 }
 
 impl ReadIndex {
-    /// Rounds are numbered from the start's nonce, so that an answer to an earlier life never counts.
-    pub fn new(nonce: &Hash) -> ReadIndex {
-        ReadIndex { last_round: u64::from_le_bytes(std::array::from_fn(|i| nonce.0[i])) >> 1, ..ReadIndex::default() }
-    }
-
-    /// The first round that can serve a read which begins now.
-    pub fn next_round(&self) -> u64 {
-        self.last_round + 1
-    }
-
-    pub fn is_fresh(&self, round: u64, ledger: LedgerId) -> bool {
-        self.fresh.get(&ledger).is_some_and(|&fresh| fresh >= round)
-    }
-
-    pub fn has_been_fresh(&self, ledger: LedgerId) -> bool {
-        self.fresh.contains_key(&ledger)
+    /// The last barrier that each ledger has confirmed.
+    pub fn fresh(&self) -> &BySlot<Barrier> {
+        &self.fresh
     }
 
     /// When the oldest round that still lacks a ledger's quorum was asked.
-    pub fn waiting_since(&self, ledger: LedgerId) -> Option<Duration> {
-        self.rounds.iter().find(|round| !self.is_fresh(round.id, ledger)).map(|round| round.asked_at)
+    pub fn waiting_since(&self, slot: usize) -> Option<Duration> {
+        self.rounds.iter().find(|round| round.barrier.round > self.fresh[slot].round).map(|round| round.asked_at)
     }
 
-    pub fn open_round(&mut self, now: Duration) -> u64 {
-        self.last_round += 1;
+    /// The seats whose heights the last round waits for.
+    pub fn ahead(&self) -> impl Iterator<Item = usize> {
+        let waiting =
+            self.rounds.back().into_iter().flat_map(|round| {
+                round.ahead.iter().filter(|(slot, ..)| round.barrier.round > self.fresh[*slot].round)
+            });
+        waiting.map(|&(_, seat, _)| seat)
+    }
+
+    /// Rounds that are older than `lifetime` are given up.
+    pub fn open_round(&mut self, committee: &Committee, barrier: Barrier, now: Duration, lifetime: Duration) {
+        self.rounds.retain(|round| now < round.asked_at + lifetime);
         if self.rounds.len() >= ROUNDS_MAX {
             self.rounds.remove(ROUNDS_MAX / 2);
         }
-        let (answered, counts) = Default::default();
-        self.rounds.push_back(Round { id: self.last_round, asked_at: now, answered, counts });
-        self.last_round
+        let (answered, covered, ahead) = (vec![0; committee.members().len()], BySlot::default(), Vec::new());
+        self.rounds.push_back(Round { barrier, asked_at: now, answered, covered, ahead });
     }
 
-    pub fn on_answer(&mut self, cx: &Context, from: Identity, id: u64, heights: &[(LedgerId, Height)]) {
-        let committee = &cx.members.everyone().committee;
-        let Some(member) = committee.index_of(&from).map(|seat| &committee.members()[seat]) else { return };
-        let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) else { return };
-        if !round.answered.insert(from) {
-            return;
+    /// Takes a member's height for one ledger. It counts at the next [`ReadIndex::count`].
+    pub fn on_answer(&mut self, round: u64, (seat, slot): (usize, usize), height: Height) {
+        if let Some(round) = self.rounds.iter_mut().rfind(|open| open.barrier.round == round)
+            && round.answered[seat] & 1 << slot == 0
+        {
+            round.answered[seat] |= 1 << slot;
+            round.ahead.push((slot, seat, height));
         }
-        for (ledger, &weight) in cx.ledgers().iter().zip(&member.weights).filter(|(_, weight)| **weight > 0) {
-            if let Some(&(_, height)) = heights.iter().find(|(answered, _)| answered == ledger) {
-                round.counts.entry(*ledger).or_default().ahead.push((height, weight.into()));
+    }
+
+    /// Counts the answers that are decided here by now, and forgets the rounds that are done for every ledger.
+    pub fn count(&mut self, committee: &Committee, decided: impl Fn(usize) -> Option<Height>) {
+        for Round { barrier, covered, ahead, .. } in &mut self.rounds {
+            for (slot, seat, _) in ahead.extract_if(.., |(slot, _, height)| Some(*height) <= decided(*slot)) {
+                covered[slot] += u64::from(committee.members()[seat].weights[slot]);
+                if covered[slot] >= committee.quorum_of(committee.sets()[slot].id.ledger)
+                    && barrier.round > self.fresh[slot].round
+                {
+                    self.fresh[slot] = *barrier;
+                }
             }
         }
-    }
-
-    /// Whether a ledger's quorum has answered a round that isn't fresh yet. Until then, counting it changes nothing.
-    pub fn has_quorum_to_count(&self, cx: &Context, id: u64) -> bool {
-        let mut counts = self.rounds.iter().filter(|round| round.id == id).flat_map(|round| &round.counts);
-        counts.any(|(&ledger, count)| {
-            let answered = count.covered + count.ahead.iter().map(|(_, weight)| weight).sum::<u64>();
-            answered >= cx.members.everyone().committee.quorum_of(ledger) && !self.is_fresh(id, ledger)
-        })
-    }
-
-    /// Counts the answers that are decided here by now, and returns whether more reads are fresh.
-    pub fn count(&mut self, cx: &Context, ledger: LedgerId, decided: Height) -> bool {
-        // A new set answers only for the blocks after its handover, which its members may not even have heard of.
-        if self.rounds.is_empty() || handed_over_at(cx, ledger) > decided {
-            return false;
+        let done = self.fresh[..committee.sets().len()].iter().map(|fresh| fresh.round).min();
+        self.rounds.retain(|round| Some(round.barrier.round) > done);
+        if self.rounds.is_empty() {
+            self.rounds = VecDeque::new();
         }
-        let (quorum, before) = (cx.members.everyone().committee.quorum_of(ledger), self.fresh.get(&ledger).copied());
-        for round in self.rounds.iter_mut().filter(|round| Some(round.id) > before) {
-            let Some(count) = round.counts.get_mut(&ledger) else { continue };
-            let reached = count.ahead.extract_if(.., |(height, _)| *height <= decided);
-            count.covered += reached.map(|(_, weight)| weight).sum::<u64>();
-            if count.covered >= quorum {
-                self.fresh.insert(ledger, round.id);
-            }
-        }
-        self.fresh.get(&ledger).copied() > before
-    }
-
-    /// Forgets the rounds that are done for every ledger, or older than `lifetime`.
-    pub fn sweep(&mut self, cx: &Context, lifetime: Duration) {
-        let done = cx.ledgers().iter().map(|ledger| self.fresh.get(ledger).copied()).min().flatten();
-        self.rounds.retain(|round| Some(round.id) > done && cx.now.monotonic < round.asked_at + lifetime);
     }
 
     /// A new set's members may have decided what the old one doesn't know of.
@@ -133,31 +137,43 @@ impl ReadIndex {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::testing::{A, B, context, secret};
+    use std::sync::Arc;
 
-    fn answered(round_offset: u64, answers: &[(u8, Height)]) -> (ReadIndex, u64) {
-        let (cx, mut index) = (context(9), ReadIndex::new(&Hash([7; 32])));
-        let round = index.open_round(Duration::ZERO);
+    use super::*;
+    use crate::testing::{context, peer};
+
+    const BARRIER: Barrier = Barrier { round: 7, read: 3 };
+
+    fn answered(round: u64, answers: &[(u8, Height)]) -> (ReadIndex, Arc<Committee>) {
+        let (committee, mut index) = (context(9).members.everyone().committee.clone(), ReadIndex::default());
+        index.open_round(&committee, BARRIER, Duration::ZERO, Duration::MAX / 2);
         for &(voter, height) in answers {
-            index.on_answer(&cx, secret(voter).identity(), round - round_offset, &[(A, height), (B, height)]);
+            (0..2).for_each(|slot| index.on_answer(round, (committee.index_of(&peer(voter)).unwrap(), slot), height));
         }
-        (index, round)
+        (index, committee)
     }
 
     #[test]
     fn a_read_is_fresh_once_a_quorums_heights_are_decided_whatever_the_rest_say() {
-        let (mut index, round) = answered(0, &[(0, Height::MAX), (1, 3), (2, 5), (3, 0)]);
-        assert_eq!([4, 5, 6].map(|decided| index.count(&context(9), A, decided)), [false, true, false]);
-        assert!(index.is_fresh(round, A) && !index.is_fresh(round, B) && !index.is_fresh(index.next_round(), A));
+        let (mut index, committee) = answered(BARRIER.round, &[(0, Height::MAX), (1, 3), (2, 5), (3, 0)]);
+        let fresh = [None, Some(4), Some(5)].map(|decided| {
+            index.count(&committee, |_| decided);
+            [index.fresh()[0], index.fresh()[1]].map(|fresh| fresh == BARRIER)
+        });
+        assert_eq!(fresh, [[false; 2], [false; 2], [true, false]]);
     }
 
     #[test]
     fn repeated_foreign_and_earlier_answers_count_for_nothing() {
-        let counts = |(mut index, _): (ReadIndex, u64)| index.count(&context(9), A, 0);
-        assert!(!counts(answered(0, &[(0, 0), (1, 0), (1, 0), (4, 0), (9, 0)])));
-        assert!(!counts(answered(1, &[(0, 0), (1, 0), (2, 0)])));
-        let mut restarted = answered(0, &[(0, 0), (1, 0), (2, 0)]);
+        let counts = |(mut index, committee): (ReadIndex, Arc<Committee>)| {
+            index.count(&committee, |_| Some(0));
+            index.fresh()[0] == BARRIER
+        };
+        let quorum = [(0, 0), (1, 0), (2, 0)];
+        assert!(counts(answered(BARRIER.round, &quorum)));
+        assert!(!counts(answered(BARRIER.round, &[(0, 0), (1, 0), (1, 0), (4, 0)])));
+        assert!(!counts(answered(BARRIER.round - 1, &quorum)));
+        let mut restarted = answered(BARRIER.round, &quorum);
         restarted.0.on_new_set();
         assert!(!counts(restarted));
     }

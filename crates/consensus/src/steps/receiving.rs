@@ -102,7 +102,7 @@ impl<D: Disk> Receiving<'_, D> {
     pub fn on_status(&mut self, from: Identity, status: &Status) {
         let Some(comparison) = gossip::compare(self.cx, self.outbox, from, status) else { return };
         status.sides.iter().for_each(|side| self.cx.members.note_line(from, side.set, side.line));
-        if self.gossip.on_lines(self.cx, self.outbox, from, &status.sides) {
+        if gossip::show_lines_if_estranged(self.cx, self.outbox, from, &status.sides) {
             self.outbox.emit(crate::Output::Changed);
             return gossiping!(self).send_status(status.reply.then_some(from), false);
         }

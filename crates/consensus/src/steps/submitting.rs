@@ -69,8 +69,8 @@ impl<D: Disk> Submitting<'_, D> {
         }
     }
 
-    pub fn on_ask(&mut self, from: Identity, round: u64) {
-        for no_op in self.reader.on_ask(facts!(self), self.outbox, from, round) {
+    pub fn on_reading(&mut self) {
+        for no_op in self.reader.no_ops_if_stuck(facts!(self)) {
             if !self.mempool.contains(&no_op.hash()) && self.submit(no_op).is_ok() {
                 self.schedule.want_tick();
             }

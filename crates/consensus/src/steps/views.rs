@@ -68,7 +68,6 @@ impl<D: Disk> Views<'_, D> {
         // A joint ballot changes for every ledger when one of them hands over.
         let changed: Vec<_> = facts!(self).ballot(ledger).ledgers().collect();
         changed.iter().for_each(|&ledger| self.pacemaker.on_handover(self.cx, ledger));
-        self.reader.restart();
         Some(changed)
     }
 
@@ -88,7 +87,6 @@ impl<D: Disk> Views<'_, D> {
         let ballot = facts!(self).ballot(ledger);
         let changed = Vec::from_iter(ballot.ledgers().filter(|&other| self.pacemaker.view(other).1 == ballot.round));
         changed.iter().for_each(|&ledger| self.pacemaker.on_opening(self.cx, ledger));
-        self.reader.restart();
         changed
     }
 

@@ -95,7 +95,7 @@ impl Modules {
             penalties: Penalties::default(),
             proposer: Proposer::default(),
             quota: Quota::new(cx.config.timing.quota_bytes, 2),
-            reader: Reader::new(&cx.config.nonce),
+            reader: Reader::default(),
             rejoin: Rejoin::new(Hash::ZERO, Standings::all(&[A, B], Standing::Ready)),
             schedule: Schedule::new(cx.now.monotonic),
             storage,

@@ -31,6 +31,8 @@ pub struct Cluster {
     wire: VecDeque<(Duration, usize, usize, Option<Message>)>,
     lookouts: Vec<Lookout>,
     pulses: VecDeque<(Duration, usize, usize, Option<Pulse>)>,
+    reads: Vec<Reads>,
+    questions: VecDeque<(Duration, usize, usize, Option<ReadMessage>)>,
     pub now: Duration,
     /// Until when slow blocks keep each thread.
     busy_until: [Duration; GATEWAY + 1],
@@ -142,6 +144,8 @@ impl Cluster {
             wire: VecDeque::new(),
             lookouts: (0..=GATEWAY).map(|_| Lookout::default()).collect(),
             pulses: VecDeque::new(),
+            reads: (0..=GATEWAY).map(|index| Reads::new(secret(index).identity(), 0)).collect(),
+            questions: VecDeque::new(),
             now: Duration::from_secs(100),
             busy_until: Default::default(),
             cut: BTreeSet::new(),
@@ -199,6 +203,7 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         self.replicas[index] = Some(self.open(index, self.disks[index].clone()).unwrap());
         self.lookouts[index] = Lookout::new(self.now.as_micros() as u64, self.now);
+        self.reads[index] = Reads::new(self.secrets[index].identity(), self.now.as_micros() as u64);
         self.attend(index);
     }
 
@@ -234,6 +239,7 @@ impl Cluster {
         self.replicas[index] = None;
         (0..=GATEWAY).for_each(|peer| self.post(index, peer, None));
         self.pulses.extend((0..=GATEWAY).map(|peer| (self.now + DELAY, index, peer, None)));
+        self.questions.extend((0..=GATEWAY).map(|peer| (self.now + DELAY, index, peer, None)));
     }
 
     /// Sends a message, or else the news that the connection has broken.
@@ -294,7 +300,7 @@ impl Cluster {
             self.now += Duration::from_millis(1);
             self.advance_shared_link();
             self.keep_watch();
-            let mut woken = BTreeSet::from([GATEWAY]);
+            let mut woken = BTreeSet::from_iter(self.serve_reads().into_iter().chain([GATEWAY]));
             while let Some((_, from, to, message)) = self.wire.pop_front_if(|(at, ..)| *at <= self.now) {
                 if self.is_busy(to) {
                     self.deliver_at(self.busy_until[to], from, to, message);
@@ -361,6 +367,30 @@ impl Cluster {
         }
     }
 
+    /// Returns the replicas that need a turn.
+    fn serve_reads(&mut self) -> Vec<usize> {
+        while let Some((_, from, to, message)) = self.questions.pop_front_if(|(at, ..)| *at <= self.now) {
+            let sender = self.secrets[from].identity();
+            match message {
+                _ if self.are_apart(from, to) => {}
+                _ if self.replicas[to].is_none() => {
+                    self.questions.extend(message.map(|_| (self.now + DELAY, to, from, None)))
+                }
+                Some(message) => self.reads[to].receive((sender, true), message, self.now),
+                None => self.reads[to].peer_down(sender, self.now),
+            }
+        }
+        for index in (0..=GATEWAY).filter(|&index| self.replicas[index].is_some()) {
+            self.reads[index].tick(self.now);
+            for (peer, message) in self.reads[index].take_messages() {
+                let to = self.secrets.iter().position(|secret| secret.identity() == peer);
+                self.messages += 1;
+                self.questions.extend(to.map(|to| (self.now + DELAY, index, to, Some(message))));
+            }
+        }
+        (0..=GATEWAY).filter(|&index| !self.reads[index].take_turns().is_empty()).collect()
+    }
+
     fn advance_shared_link(&mut self) {
         let Some(link) = &mut self.shared_link else { return };
         let (to, whole) = (link.to, link.advance());
@@ -375,6 +405,7 @@ impl Cluster {
 
     fn turn(&mut self, index: usize) {
         let clock = self.clock_of(index);
+        self.reads[index].attend(self.replicas[index].as_mut().unwrap(), clock);
         let (mut outputs, me) = (fakes::turn(self.replica(index), clock), self.secrets[index].identity());
         self.keep_last_votes(index, &outputs);
         let spent = Duration::from_millis(std::mem::take(&mut self.replica(index).app_mut().spent_ms));
@@ -427,6 +458,7 @@ impl Cluster {
                     self.prove(index, &hash, &block);
                 }
                 Output::Overlap { hash, block } => self.prove(index, &hash, &block),
+                Output::Row(row) => self.reads[index].post(row, self.now),
                 Output::Restored => self.restored.push(index),
                 Output::Noted(note) => self.notes.push((index, note)),
                 Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),

@@ -81,7 +81,7 @@ impl Rival {
     /// Asks for everything once more, and listens for a while.
     pub fn pry(&mut self) {
         let mut questions = self.introductions.clone();
-        questions.extend([Message::Follow { proposals: true, dormant: false }, Message::Ask { round: 1 }]);
+        questions.extend([Message::Follow { proposals: true, dormant: false }, Message::Reading]);
         questions.extend([0, self.settled_to].map(|above| Message::Fetch { above, block: self.tip }));
         questions.push(Message::FetchPiece(Hash::ZERO));
         for &validator in &self.validators {
