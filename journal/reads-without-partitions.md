@@ -23,6 +23,6 @@ On a debug build and a shared machine, the medians were 16 ms for a `local` look
 ## What is left
 
 - `check` missed units in partitions that its account never used. [It now surveys them](last-wrong-answers.md).
-- A `latest` read costs a barrier in each of the party's partitions. One round of reads for all would make that one message to each validator.
+- A `latest` read costs a barrier in each of the party's partitions. [One round now serves all](one-round-of-reads.md), and [most need no visit](synopses.md).
 - `check` counts an account's units of a capped pool by going through its bookings.
 - `chimera check` doesn't judge these reads, and the load generator sends none.

@@ -83,7 +83,15 @@ impl<'a> ReadView<'a> {
     /// Whether this is a base chain, and one such partition is a listed one.
     pub fn lacks_addition(self) -> bool {
         let [ledger] = *self.ledgers() else { return false };
-        self.replica.app().peers(ledger).any(|peer| !peer.is_opened() && !self.network.knows(peer))
+        self.replica.app().listed_peers(ledger).any(|peer| !self.network.knows(peer))
+    }
+
+    /// A number for the partition's opening, if it has one and this replica knows it. A recovery raises its ledger's epoch, so
+    /// no later opening has the same.
+    pub fn opening(self) -> Option<u64> {
+        let first = self.replica.sets().first_ids();
+        let is_known = self.partition.is_opened() && !first.iter().any(|set| set.is_unknown());
+        is_known.then(|| first.iter().fold(1, |sum, set| sum + u64::from(set.epoch)))
     }
 
     /// Whether the ledgers accept this gateway's key for an operator, or for `None` its account, as far as the replica

@@ -44,6 +44,7 @@ pub(crate) struct Shared<R> {
     pub identity: Identity,
     pub metrics: Metrics,
     pub connected: Connected,
+    pub reads: Arc<crate::reads::SharedReads>,
     pub loads: crate::load::Loads,
     pub setbacks: crate::setbacks::Setbacks,
     pub shutdown: Arc<Shutdown>,

@@ -42,7 +42,6 @@ pub(crate) struct Launcher<H: Hook> {
     pub make_hook: MakeHook<H>,
     pub contacts: Contacts,
     pub lookout: SharedLookout,
-    pub reads: crate::reads::SharedReads,
     pub pools: Pools,
     pub memory: chimera_inventory::MemoryBudget,
     /// Those of the common workers, by their trunks' numbers.
@@ -277,7 +276,7 @@ impl<H: Hook> Launcher<H> {
         let pool = if self.porch(id).is_none() { &self.pools.urgent } else { &self.pools.openers };
         pool.run(move || {
             launcher.lookout.forget(id);
-            launcher.reads.forget(id);
+            launcher.shared.reads.forget(id);
             partition.close()?;
             launcher.put_back_parcels(id);
             launcher.sides.lock().note_closing(id);

@@ -90,6 +90,7 @@ pub use old_handovers::Handovers;
 pub use partition::must_start_afresh;
 pub use partners::partners_of;
 pub use permit::PermitFile;
+pub use reads::Confirmation;
 pub use relayer::{Parcel, Relayer};
 pub use shown::Shown;
 pub use shutdown::DiskFailure;

@@ -155,6 +155,7 @@ impl<R: Send + 'static> Node<R> {
         let (connected, shutdown, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
         let partition_count = network.partitions().len().into();
+        let reads_endpoint = transport.endpoint(Trunk::Reads)?;
         let shared = Arc::new(Shared {
             duties,
             partition_count,
@@ -168,6 +169,7 @@ impl<R: Send + 'static> Node<R> {
             identity,
             metrics,
             connected,
+            reads: SharedReads::new(identity, &reads_endpoint)?.into(),
             loads: Default::default(),
             setbacks: Default::default(),
             shutdown,
@@ -177,7 +179,6 @@ impl<R: Send + 'static> Node<R> {
         let endpoints = (0..COMMON_TRUNKS).map(|number| transport.endpoint(Trunk::Common(number)));
         let endpoints: Vec<_> = endpoints.collect::<Result<_, _>>()?;
         let lookouts_endpoint = transport.endpoint(Trunk::Process)?;
-        let reads_endpoint = transport.endpoint(Trunk::Reads)?;
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
             config,
@@ -190,7 +191,6 @@ impl<R: Send + 'static> Node<R> {
             make_hook: Box::new(make_hook),
             contacts: Default::default(),
             lookout: SharedLookout::new(&lookouts_endpoint)?,
-            reads: SharedReads::new(identity, &reads_endpoint)?,
             pools: Pools::new(&shared.shutdown),
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),

@@ -287,7 +287,7 @@ impl<H: Hook> Partition<H> {
             self.has_begun = self.launcher.begin_sides(replica, self.now());
         }
         if is_rung {
-            self.launcher.reads.attend(replica, self.now());
+            self.launcher.shared.reads.attend(replica, self.now());
         }
         self.release_synced(replica, &mut tools.links)?;
         self.take_inputs(replica, tools, events);

@@ -6,27 +6,87 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use chimera_consensus::{Now, Reads, Row};
 use chimera_net::{Endpoint, Event, Trunk, Waker};
-use chimera_types::{Identity, PartitionId, encode};
+use chimera_types::{Height, Identity, PartitionId, encode};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::launcher::Launcher;
-use crate::{Hook, Replica, random};
+use crate::{Handle, Hook, Replica, random};
 
 pub(crate) struct SharedReads {
     reads: Mutex<Reads>,
+    /// Never locked before `reads`.
+    waiters: Mutex<Vec<Waiter>>,
     started: Instant,
     waker: Waker,
+}
+
+/// A linearizable read of many partitions, for which none of their replicas is woken.
+pub struct Confirmation {
+    shared: Arc<SharedReads>,
+    read: u64,
+    partitions: Arc<[PartitionId]>,
+}
+
+struct Waiter {
+    read: u64,
+    partitions: Arc<[PartitionId]>,
+    /// So many of the first are confirmed.
+    count: usize,
+    on_done: Box<dyn FnOnce() + Send>,
+}
+
+impl Confirmation {
+    /// For each partition that all of its ledgers have confirmed by now, a height that includes all that they had decided.
+    pub fn heights(&self) -> Vec<(PartitionId, Option<Height>)> {
+        let reads = self.shared.reads.lock();
+        self.partitions.iter().map(|&partition| (partition, reads.confirmed(partition, self.read))).collect()
+    }
+}
+
+impl Drop for Confirmation {
+    fn drop(&mut self) {
+        self.shared.waiters.lock().retain(|waiter| !Arc::ptr_eq(&waiter.partitions, &self.partitions));
+    }
+}
+
+impl<R> Handle<R> {
+    /// Begins such a read. `on_done` must not block, and is called once all are confirmed.
+    pub fn confirm(&self, partitions: Vec<PartitionId>, on_done: impl FnOnce() + Send + 'static) -> Confirmation {
+        let (shared, partitions) = (self.0.reads.clone(), Arc::<[_]>::from(partitions));
+        let read = shared.reads.lock().begin(&partitions, shared.started.elapsed());
+        shared.waiters.lock().push(Waiter {
+            read,
+            partitions: partitions.clone(),
+            count: 0,
+            on_done: Box::new(on_done),
+        });
+        shared.waker.wake();
+        Confirmation { shared, read, partitions }
+    }
 }
 
 impl SharedReads {
     pub fn new(me: Identity, endpoint: &Endpoint) -> Result<SharedReads> {
         let seed = random()?;
         let reads = Reads::new(me, u64::from_le_bytes(std::array::from_fn(|i| seed[i])));
-        Ok(SharedReads { reads: reads.into(), started: Instant::now(), waker: endpoint.waker() })
+        Ok(SharedReads {
+            reads: reads.into(),
+            waiters: Mutex::default(),
+            started: Instant::now(),
+            waker: endpoint.waker(),
+        })
     }
 
     pub fn attend(&self, replica: &mut Replica, now: Now) {
         self.reads.lock().attend(replica, now);
+    }
+
+    fn tell_waiters(&self, reads: &Reads) {
+        let is_done = |Waiter { read, partitions, count, .. }: &mut Waiter| {
+            *count += partitions[*count..].iter().take_while(|&&id| reads.confirmed(id, *read).is_some()).count();
+            *count == partitions.len()
+        };
+        self.waiters.lock().extract_if(.., is_done).for_each(|waiter| (waiter.on_done)());
     }
 
     pub fn forget(&self, partition: PartitionId) {
@@ -35,22 +95,19 @@ impl SharedReads {
 }
 
 impl<H: Hook> Launcher<H> {
-    /// Lets a worker change the reads. Their thread is woken only if that leaves it something to do sooner.
-    fn change_reads(&self, change: impl FnOnce(&mut Reads, Duration)) {
-        let mut reads = self.reads.reads.lock();
-        let due = |reads: &Reads| reads.deadline().unwrap_or(Duration::MAX);
+    /// The thread is woken only if that leaves it something to do sooner.
+    pub fn post_row(&self, row: Row) {
+        let shared = &self.shared.reads;
+        let (mut reads, due) = (shared.reads.lock(), |reads: &Reads| reads.deadline().unwrap_or(Duration::MAX));
         let before = due(&reads);
-        change(&mut reads, self.reads.started.elapsed());
+        reads.post(row, shared.started.elapsed());
+        shared.tell_waiters(&reads);
         let (is_wanted, turns) = (reads.has_messages() || due(&reads) < before, reads.take_turns());
         drop(reads);
         if is_wanted {
-            self.reads.waker.wake();
+            shared.waker.wake();
         }
         self.ring(turns);
-    }
-
-    pub fn post_row(&self, row: Row) {
-        self.change_reads(|reads, now| reads.post(row, now));
     }
 
     fn ring(&self, partitions: impl IntoIterator<Item = PartitionId>) {
@@ -59,7 +116,7 @@ impl<H: Hook> Launcher<H> {
 }
 
 pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) -> Result<()> {
-    let (SharedReads { reads, started, .. }, metrics) = (&launcher.reads, &launcher.shared.metrics);
+    let (SharedReads { reads, started, .. }, metrics) = (&*launcher.shared.reads, &launcher.shared.metrics);
     let (contacts, mut events) = (launcher.contacts.subscribe(endpoint.waker()), Vec::new());
     launcher.shared.shutdown.wake_at_end(Trunk::Reads, Some(endpoint.waker()));
     while !launcher.shared.shutdown.has_ended() {
@@ -84,6 +141,7 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
         let (messages, turns, due) = {
             let mut reads = reads.lock();
             reads.tick(started.elapsed());
+            launcher.shared.reads.tell_waiters(&reads);
             (reads.take_messages(), reads.take_turns(), reads.deadline())
         };
         launcher.ring(turns);

@@ -63,8 +63,12 @@ impl Inquiry {
         self.ask_anew(row);
     }
 
+    pub fn is_fresh(&self, slot: usize, round: u64) -> bool {
+        self.index.fresh()[slot].round >= round
+    }
+
     fn awaits(&self, slot: usize) -> bool {
-        self.needed.is_some_and(|(round, _)| self.index.fresh()[slot].round < round)
+        self.needed.is_some_and(|(round, _)| !self.is_fresh(slot, round))
     }
 
     fn is_repeat(&self) -> bool {

@@ -134,6 +134,26 @@ impl Reads {
         self.review(id, now);
     }
 
+    /// Begins a read of these partitions that wakes none of their replicas. Returns what to ask [`Reads::confirmed`] about.
+    pub fn begin(&mut self, partitions: &[PartitionId], now: Duration) -> u64 {
+        for &id in partitions {
+            if self.table.row(id).is_some() {
+                self.inquiries.entry(id).or_default().want(self.last_round + 1, now);
+                self.review(id, now);
+            }
+        }
+        self.last_round + 1
+    }
+
+    /// A height above which none of the partition's ledgers had decided when that read began, once all have confirmed it.
+    pub fn confirmed(&self, id: PartitionId, read: u64) -> Option<Height> {
+        let (inquiry, row) = self.inquiries.get(&id).zip(self.table.row(id))?;
+        let heights = row.heights.iter().enumerate();
+        heights
+            .map(|(slot, heights)| heights.decided.filter(|_| inquiry.is_fresh(slot, read)))
+            .try_fold(0, |most, height| Some(most.max(height?)))
+    }
+
     /// The process no longer runs a partition.
     pub fn forget(&mut self, id: PartitionId) {
         self.table.withdraw(id);

@@ -195,3 +195,19 @@ fn a_broken_connection_costs_no_timeout() {
     questions.iter().filter(|(to, _)| *to != dead).for_each(|asked| asker.answer(asked, &[(0, 0), (1, 0)], 0));
     assert!(asker.fresh() == [true; 2] && asker.now <= began + asker.row.pace.gap);
 }
+
+#[test]
+fn a_read_without_a_replica_is_confirmed_by_every_ledger_in_a_later_round_and_asks_for_no_turn() {
+    let mut asker = Asker::new();
+    asker.begin();
+    let earlier = asker.next_round();
+    let read = asker.reads.begin(&[JOINT], asker.now);
+    earlier.iter().for_each(|asked| asker.answer(asked, &[(0, 0), (1, 0)], 0));
+    assert_eq!((asker.reads.confirmed(JOINT, read), asker.reads.take_turns().len()), (None, 1));
+    let questions = asker.next_round();
+    let confirmed = [A, B].map(|ledger| {
+        questions.iter().filter(|(to, _)| is_of(ledger, to)).for_each(|asked| asker.answer(asked, &[(ledger, 0)], 0));
+        asker.reads.confirmed(JOINT, read)
+    });
+    assert_eq!((confirmed, asker.reads.take_turns().len()), ([None, Some(0)], 0));
+}

@@ -7,6 +7,7 @@ mod readiness;
 mod reads;
 mod route;
 mod routes;
+mod synopsis;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -23,6 +24,7 @@ use self::parked::Parked;
 pub use self::readiness::watch;
 pub use self::route::Route;
 use self::routes::Routes;
+pub use self::synopsis::{Blank, KeyTag, Sought, Synopsis};
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::{Phase, Shared};

@@ -3,6 +3,7 @@
 mod appeals;
 mod backlog;
 mod flags;
+mod indexer;
 mod recalls;
 mod report;
 mod roll;
@@ -58,6 +59,7 @@ struct Parts {
     reporter: Reporter,
     roster: Roster,
     sides: sides::Herald,
+    indexer: indexer::Indexer,
     era: Height,
     /// Empty between calls.
     jobs: Vec<Job>,
@@ -144,6 +146,7 @@ impl Turn<'_> {
     }
 
     fn observe(&mut self, output: &Output) {
+        self.parts.indexer.observe(output, || self.router.route(self.context.partition));
         let (Parts { batchers, pulls, queries, appellant, roster, .. }, context) =
             (&mut *self.parts, &mut self.context);
         if let Output::RollCall { from, bytes } = output {
@@ -189,7 +192,7 @@ impl Turn<'_> {
 
     fn work(&mut self) {
         self.parts.sides.publish(self.router, &self.context);
-        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, era, .. }, context) =
+        let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, indexer, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
         if self.flags.refresh(route, roster.findings.is_unknown, context) {
@@ -221,6 +224,7 @@ impl Turn<'_> {
             self.flags.invalidate();
         }
         reporter.turn(route, batchers, roster, context);
+        indexer.turn(route, context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);
         }
@@ -232,6 +236,7 @@ impl Drop for Service {
         let route = self.router.route(self.partition);
         route.inbox.watch(false);
         *route.replica.write() = None;
+        *route.synopsis.lock() = Default::default();
         route.parties.values().for_each(|party| party.ready.store(false, Relaxed));
         // A gateway goes on running while it starts a partition afresh.
         let Parts { batchers, pulls, queries, .. } = std::mem::take(&mut self.parts);
@@ -300,6 +305,7 @@ impl Hook for Service {
             reporter.deadline_ms(),
             roster.deadline_ms(),
             self.flags.deadline_ms(reporter.awaits_disk()),
+            self.parts.indexer.deadline_ms(),
             self.overlooked.then_some(0),
         ];
         batchers.iter().map(Batcher::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)

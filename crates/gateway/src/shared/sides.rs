@@ -32,6 +32,8 @@ pub struct Base {
 pub struct Sides {
     /// Each with the time at which this process heard of it.
     readable: RwLock<BTreeMap<(LedgerId, Known, PartitionId), Instant>>,
+    /// Those of them that know the account, each once.
+    of_account: RwLock<BTreeSet<PartitionId>>,
     bases: RwLock<BTreeMap<LedgerId, Base>>,
     /// The partitions whose own state shows that all members have told them of the account. A new gateway can't hear that
     /// from a dark member's base chain.
@@ -48,6 +50,7 @@ impl Sides {
     }
 
     pub fn note(&self, ledger: LedgerId, known: Known, partition: PartitionId) {
+        self.of_account.write().extend((known == Known::Account).then_some(partition));
         self.readable.write().entry((ledger, known, partition)).or_insert_with(Instant::now);
     }
 
@@ -72,14 +75,19 @@ impl Sides {
     /// this process has its charters.
     pub fn of_party(&self, operator: Option<LedgerId>) -> BTreeMap<PartitionId, bool> {
         let is_own = |ledger, known| operator.map_or(known == Known::Account, |own| own == ledger);
-        let mut all = BTreeMap::new();
+        let mut unreadable = Vec::new();
         // A side becomes readable before it ceases to be unreadable, so in this order none is missed.
         for (&ledger, base) in self.bases.read().iter() {
-            all.extend(base.unreadable.iter().filter(|side| is_own(ledger, side.0)).map(|side| (side.1, false)));
+            unreadable.extend(base.unreadable.iter().filter(|side| is_own(ledger, side.0)).map(|side| (side.1, false)));
         }
-        for &(.., partition) in self.readable.read().keys().filter(|key| is_own(key.0, key.1)) {
-            all.entry(partition).or_insert(true);
-        }
+        let mut all: BTreeMap<_, _> = match operator {
+            None => self.of_account.read().iter().map(|&partition| (partition, true)).collect(),
+            Some(own) => {
+                let keys = (own, Known::Side, PartitionId::MIN)..=(own, Known::Account, PartitionId::MAX);
+                self.readable.read().range(keys).map(|(&(.., partition), _)| (partition, true)).collect()
+            }
+        };
+        all.extend(unreadable);
         all
     }
 

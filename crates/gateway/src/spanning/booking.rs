@@ -1,15 +1,21 @@
 //! Finds a booking by its key alone. A key is unique only within a partition, so there may be several.
 
-use chimera_ops::{BookingState, Listed, Operation, Outcome, ReadBooking};
+use chimera_ops::wire::Key;
+use chimera_ops::{Booking, BookingState, Listed, Operation, Outcome, ReadBooking};
 
-use super::records::Records;
+use super::records::{Parts, Records};
 use super::span::{Answered, PART_WAIT_MAX, Span};
+use crate::router::{KeyTag, Sought};
 
 pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
     let mut records = Records::new(span)?;
-    let parts = records.read_all(|_| Operation::ReadBooking(read.clone()), (span.consistency(), PART_WAIT_MAX)).await?;
+    let sought = Key::new(&read.booking).map(|key| Sought::Key(KeyTag::of(&key)));
+    let part = (|_| Operation::ReadBooking(read.clone()), |_| sought);
+    let Parts { answers: parts, blanks } = records.read_all(&part, (span.consistency(), PART_WAIT_MAX)).await?;
+    let pruned = parts.iter().map(|(_, answer)| answer.pruned_ms).chain(blanks.iter().map(|(_, it)| it.pruned_ms));
+    let pruned_ms = pruned.flatten().max();
     let account = read.account.as_ref().or(span.shared().authority.account.as_ref()).cloned().unwrap_or_default();
-    let (mut found, mut tokens, mut unknown) = (Vec::new(), Vec::new(), None);
+    let (mut found, mut tokens, mut unknown) = (Vec::new(), Vec::new(), Some(Booking::only(BookingState::Unknown)));
     for &(partition, ref answer) in &parts {
         match answer.booking.clone() {
             Some(details) if details.state != BookingState::Unknown => {
@@ -39,7 +45,7 @@ pub async fn find(span: &Span, read: &ReadBooking) -> Answered {
         partition: found.first().map(|first| first.partition.clone()),
         booking: found.first().map(|first| first.details.clone()).or(unknown),
         bookings: Some(found),
-        pruned_ms: parts.iter().filter_map(|(_, answer)| answer.pruned_ms).max().filter(|_| !was_made),
+        pruned_ms: pruned_ms.filter(|_| !was_made),
         ..span.outcome(tokens, records.missed().map(|(partition, _)| partition))
     })
 }

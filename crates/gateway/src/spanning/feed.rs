@@ -7,23 +7,27 @@ use std::time::{Duration, SystemTime};
 use chimera_admission::{FOLLOWER_WORK, Permit};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::{
-    Assurance, Change, Consistency, CursorScope, ErrorCode, Feed, FeedCursors, Movement, Operation, Outcome, Token,
+    Assurance, Change, Consistency, CursorScope, ErrorCode, Feed, FeedCursor, FeedCursors, Movement, Operation,
+    Outcome, Token,
 };
 use chimera_types::PartitionId;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::time::Instant;
 
-use super::records::{How, Parts, Records};
+use super::records::{How, Part, Parts, Records};
 use super::span::{Answered, Failure, PART_WAIT_MAX, Span};
 use crate::errors;
 use crate::queries::PROBE_INTERVAL_MS;
+use crate::router::Sought;
 use crate::shared::Phase;
 
 /// How often a follower asks the partitions again that gave no answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The blocks of this time, which are mostly others' business, cost a follower one look.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A page visits so many partitions with changes, even if it is shorter, and takes the oldest.
+const VISITS_MIN: usize = 32;
 const AT_ONCE: How = (Consistency::Local, Duration::ZERO);
 
 #[derive(Default)]
@@ -48,16 +52,21 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
 
     let how = if feed.follow && !is_from_now { AT_ONCE } else { (span.consistency(), PART_WAIT_MAX) };
     let partitions = records.partitions().len();
+    // Each gives a change at least, or else passes some refusals.
+    records.visits_max = limit.max(VISITS_MIN);
     let witnesses = if feed.follow { witnesses(span, &records) } else { BTreeSet::new() };
     let first = |partition| match is_from_now {
         true => Operation::Feed(Feed { follow: false, limit: Some(1), ..feed.clone() }),
         false => page.part(feed, partition, limit / partitions.max(1), false),
     };
-    let mut parts = records.read_all(first, how).await?;
+    let first = (first, |partition| {
+        Some(if is_from_now { Sought::ChangesFrom(FeedCursor::NOW) } else { page.sought(partition) })
+    });
+    let mut parts = records.read_all(&first, how).await?;
     let mut passed_over = BTreeSet::new();
     if is_from_now {
         passed_over.extend(records.missed().map(|(partition, _)| partition));
-        parts.extend(last_known_ends(span, &mut records, first).await?);
+        parts.extend(last_known_ends(span, &mut records, &first).await?);
     }
     let mut probed: Option<Instant> = None;
     loop {
@@ -66,8 +75,8 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
         if room > 0 && !page.unfinished.is_empty() && !is_late {
             // With `overlap`, only a `latest` part vouches that no committed change comes after it.
             let how = if span.request.assurance == Some(Assurance::Overlap) { how } else { AT_ONCE };
-            let part = |partition| page.part(feed, partition, room / page.unfinished.len(), false);
-            parts = match records.read(|_, partition| page.unfinished.contains(&partition), part, how).await {
+            let part = (|partition| page.part(feed, partition, room / page.unfinished.len(), false), |_| None);
+            parts = match records.read(|_, partition| page.unfinished.contains(&partition), &part, how).await {
                 Err(failure) if failure.is(ErrorCode::Overloaded) => break,
                 parts => parts?,
             };
@@ -91,7 +100,8 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
             // Many may come back at once, and those that have more are then asked again.
             let share = |partition| if has_advanced(partition) { share } else { 1 };
             let part = |partition| page.part(feed, partition, share(partition), witnesses.contains(&partition));
-            parts = records.read(is_due, part, AT_ONCE).await?;
+            let sought = |partition| (!witnesses.contains(&partition)).then(|| page.sought(partition));
+            parts = records.read(is_due, &(part, sought), AT_ONCE).await?;
         } else {
             break;
         }
@@ -109,12 +119,13 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
     }
     let is_awaited = |&partition: &PartitionId| !records.is_settled(partition);
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    page.cursors.date(now_ms, page.unfinished.is_empty() && !passed_over.iter().any(is_awaited));
+    let more = !page.unfinished.is_empty() || records.has_deferred();
+    page.cursors.date(now_ms, !more && !passed_over.iter().any(is_awaited));
     Ok(Outcome {
         changes: Some(merge(page.changes.into_values(), |change| change.time_ms)),
         moves: feed.ledger.as_ref().map(|_| page.moves),
         next: Some(scope.cursor(page.cursors)),
-        more: Some(!page.unfinished.is_empty()),
+        more: Some(more),
         pruned_ms: page.pruned_ms,
         ..span.outcome(page.tokens.values(), passed_over)
     })
@@ -134,12 +145,8 @@ fn witnesses(span: &Span, records: &Records) -> BTreeSet<PartitionId> {
 
 /// Where a partition's quorums are silent, `now` is the end of this node's copy, which skips no later change. One that the
 /// node doesn't run gets no position.
-async fn last_known_ends(
-    span: &Span,
-    records: &mut Records<'_>,
-    op: impl Fn(PartitionId) -> Operation,
-) -> Answered<Parts> {
-    let parts = records.read(|records, partition| !records.is_settled(partition), op, AT_ONCE).await?;
+async fn last_known_ends(span: &Span, records: &mut Records<'_>, part: &impl Part) -> Answered<Parts> {
+    let parts = records.read(|records, partition| !records.is_settled(partition), part, AT_ONCE).await?;
     let lacking = records.missed().find(|&(id, _)| span.shared().runs(id) && !records.is_settled(id));
     lacking.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
 }
@@ -191,6 +198,10 @@ impl Page {
         !(self.change_count == 0 && self.moves.is_empty()) || self.pruned_ms.is_some()
     }
 
+    fn sought(&self, partition: PartitionId) -> Sought {
+        Sought::ChangesFrom(self.cursors.positions.get(&partition).copied().unwrap_or(FeedCursor::START))
+    }
+
     fn part(&self, feed: &Feed, partition: PartitionId, share: usize, follow: bool) -> Operation {
         let (cursor, limit) =
             (self.cursors.positions.get(&partition).map(ToString::to_string), Some(share.max(1) as u32));
@@ -198,7 +209,8 @@ impl Page {
     }
 
     /// Takes the partitions' new pages while it has room, the oldest first, so that a busy partition starves no other.
-    fn take(&mut self, mut parts: Parts, limit: usize, span: &Span) -> Answered<()> {
+    fn take(&mut self, Parts { answers: mut parts, blanks }: Parts, limit: usize, span: &Span) -> Answered<()> {
+        self.cursors.positions.extend(blanks.into_iter().map(|(partition, blank)| (partition, blank.feed_end)));
         parts.sort_by_cached_key(|(_, part)| part.changes.iter().flatten().next().map(|change| change.time_ms));
         for (partition, Outcome { changes, moves, next, more, pruned_ms, token, .. }) in parts {
             let (changes, moves) = (changes.unwrap_or_default(), moves.unwrap_or_default());

@@ -2,22 +2,59 @@
 //!
 //! Each partition that is listed, or that a base chain or the request names, is accounted for. It has answered, or can have
 //! no records of the party, or is *missed* for a reason. No read may take a missed one for an empty one.
+//!
+//! Most have nothing for a read, and their synopses answer for them. For a `latest` one, a single round confirms all those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use chimera_ops::{Consistency, ErrorCode, OpError, Operation, Outcome, ledger_named};
+use chimera_ops::{Assurance, Consistency, ErrorCode, OpError, Operation, Outcome, ledger_named};
 use chimera_types::{LedgerId, PartitionId};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::span::{Answered, Failure, PART_WAIT_MAX, Span};
 use crate::errors;
 use crate::queries::Subject;
+use crate::router::{Blank, Sought};
 use crate::shared::Known;
 
 /// How fresh a part must be, and how long it may take.
 pub type How = (Consistency, Duration);
-pub type Parts = Vec<(PartitionId, Outcome)>;
+
+#[derive(Default)]
+pub struct Parts {
+    pub answers: Vec<(PartitionId, Outcome)>,
+    /// Of the partitions that needed no visit.
+    pub blanks: Vec<(PartitionId, Blank)>,
+}
+
+impl Parts {
+    pub fn extend(&mut self, more: Parts) {
+        self.answers.extend(more.answers);
+        self.blanks.extend(more.blanks);
+    }
+}
+
+/// What a read asks of each partition.
+pub trait Part {
+    fn op(&self, partition: PartitionId) -> Operation;
+
+    /// `None` if only the partition itself can answer.
+    fn sought(&self, partition: PartitionId) -> Option<Sought>;
+}
+
+impl<O: Fn(PartitionId) -> Operation, S: Fn(PartitionId) -> Option<Sought>> Part for (O, S) {
+    fn op(&self, partition: PartitionId) -> Operation {
+        self.0(partition)
+    }
+
+    fn sought(&self, partition: PartitionId) -> Option<Sought> {
+        self.1(partition)
+    }
+}
 
 /// What became of the last read of each partition.
 pub struct Records<'a> {
@@ -25,12 +62,16 @@ pub struct Records<'a> {
     /// `None` stands for the account.
     operator: Option<LedgerId>,
     fates: BTreeMap<PartitionId, Fate>,
+    /// How many of the partitions that have something for it one read visits.
+    pub visits_max: usize,
 }
 
 enum Fate {
     Answered,
     /// A member's base chain has answered, and hasn't told it of the account.
     Unused,
+    /// It has something for the read, and so have enough others.
+    Deferred,
     /// One that turns the account away is missed too. A gateway on an empty disk can't tell whether it always has.
     Missed(Failure),
 }
@@ -51,7 +92,7 @@ impl<'a> Records<'a> {
                 "partition",
                 "is needed at a validator, which has only its own ledgers' partitions",
             )),
-            _ => Ok(Records { span, operator, fates: BTreeMap::new() }),
+            _ => Ok(Records { span, operator, fates: BTreeMap::new(), visits_max: usize::MAX }),
         }
     }
 
@@ -77,13 +118,17 @@ impl<'a> Records<'a> {
         self.has_answered(partition) || failure.is_some_and(|failure| failure.is(ErrorCode::Unauthorized))
     }
 
+    pub fn has_deferred(&self) -> bool {
+        self.fates.values().any(|fate| matches!(fate, Fate::Deferred))
+    }
+
     /// Those that may have records which weren't read.
     pub fn missed(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
         self.fates.iter().filter_map(|(&id, fate)| Some((id, fate.failure()?)))
     }
 
     /// Fails unless the answers include all that the request cites.
-    pub async fn read_all(&mut self, op: impl Fn(PartitionId) -> Operation, how: How) -> Answered<Parts> {
+    pub async fn read_all(&mut self, part: &impl Part, how: How) -> Answered<Parts> {
         let span = self.span;
         let cited = Vec::from_iter(span.all_cited().filter(|&partition| self.concerns(partition)));
         if let Some(&unknown) = cited.iter().find(|&&partition| !span.network.knows(partition)) {
@@ -97,17 +142,17 @@ impl<'a> Records<'a> {
             (how.0, if span.cites(partition) { Duration::MAX } else { how.1 })
         };
         // The base chains are among the first to be read, so the second list is as fresh as their answers.
-        let mut parts = self.read_each(self.partitions(), &op, how).await?;
+        let mut parts = self.read_each(self.partitions(), part, how).await?;
         let mut rest = self.partitions();
         rest.retain(|partition, _| matches!(self.fates.get(partition), None | Some(Fate::Unused)));
-        parts.extend(self.read_each(rest, &op, how).await?);
+        parts.extend(self.read_each(rest, part, how).await?);
         for partition in cited {
             let unlisted = (!self.fates.contains_key(&partition)).then(|| self.fate_of_stranger(partition));
             if let Some(failure) = self.fates.get(&partition).or(unlisted.as_ref()).and_then(Fate::failure) {
                 return Err(failure.clone());
             }
         }
-        let failure = self.missed().next().filter(|_| parts.is_empty());
+        let failure = self.missed().next().filter(|_| parts.answers.is_empty() && parts.blanks.is_empty());
         failure.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
     }
 
@@ -115,35 +160,56 @@ impl<'a> Records<'a> {
     pub async fn read(
         &mut self,
         is_due: impl Fn(&Self, PartitionId) -> bool,
-        op: impl Fn(PartitionId) -> Operation,
+        part: &impl Part,
         how: How,
     ) -> Answered<Parts> {
         let mut due = self.partitions();
         due.retain(|&partition, _| is_due(self, partition));
-        self.read_each(due, op, |_| how).await
+        self.read_each(due, part, |_| how).await
     }
 
     async fn read_each(
         &mut self,
         partitions: BTreeMap<PartitionId, bool>,
-        op: impl Fn(PartitionId) -> Operation,
+        part: &impl Part,
         how: impl Fn(PartitionId) -> How,
     ) -> Answered<Parts> {
-        let (span, mut asked, mut strange, mut parts) = (self.span, Vec::new(), Vec::new(), Vec::new());
+        let (span, mut asked, mut strange, mut parts) = (self.span, Vec::new(), Vec::new(), Parts::default());
+        let mut unconfirmed = Vec::new();
         for (partition, has_charters) in partitions {
             if !(has_charters && span.network.knows(partition)) {
                 self.fates.insert(partition, Fate::Missed(span.failure_in(partition, errors::lacks_addition().into())));
+            } else if let Some(blank) = self.blank(partition, part) {
+                match how(partition).0 {
+                    Consistency::Local => parts.blanks.push((partition, blank)),
+                    // One ledger's word would do for it, which a round for all doesn't tell.
+                    _ if span.request.assurance == Some(Assurance::Overlap) => asked.push(partition),
+                    _ => unconfirmed.push(partition),
+                }
             } else if self.strangers(partition).is_empty() {
                 asked.push(partition);
             } else {
                 strange.push(partition);
             }
         }
-        let reads = Vec::from_iter(asked.iter().map(|&id| self.read_one(id, op(id), how(id))));
-        for (answer, partition) in join_all(reads).await.into_iter().zip(asked) {
+        self.defer_surplus(&mut asked, part);
+        let (this, began) = (&*self, Instant::now());
+        let visit = |id, waited| {
+            let ((consistency, wait_max), op) = (how(id), part.op(id));
+            async move { (this.read_one(id, op, (consistency, wait_max.saturating_sub(waited))).await, id) }
+        };
+        let others = async {
+            let (blanks, rest) = this.confirm(unconfirmed, part).await;
+            (blanks, join_all(Vec::from_iter(rest.into_iter().map(|id| visit(id, began.elapsed())))).await)
+        };
+        let visits = Vec::from_iter(asked.into_iter().map(|id| visit(id, Duration::ZERO)));
+        let (answers, (blanks, late_answers)) = join(join_all(visits), others).await;
+        parts.blanks.extend(blanks);
+        self.fates.append(&mut parts.blanks.iter().map(|&(partition, _)| (partition, Fate::Answered)).collect());
+        for (answer, partition) in answers.into_iter().chain(late_answers) {
             let fate = match answer {
                 Ok(answer) => {
-                    parts.push((partition, answer));
+                    parts.answers.push((partition, answer));
                     Fate::Answered
                 }
                 Err(failure) if ends_all(&failure) => return Err(failure),
@@ -159,6 +225,58 @@ impl<'a> Records<'a> {
             };
         }
         Ok(parts)
+    }
+
+    fn blank(&self, partition: PartitionId, part: &impl Part) -> Option<Blank> {
+        self.span
+            .router
+            .blank(partition, self.operator, part.sought(partition)?)
+            .filter(|_| !self.is_doubted(partition))
+    }
+
+    /// Whether it must be visited, whatever its synopsis says.
+    fn is_doubted(&self, partition: PartitionId) -> bool {
+        self.span.cites(partition)
+            || self.span.names_place_in(partition)
+            || (!partition.is_opened() && self.span.shared().health.is_turned_away_from(partition))
+    }
+
+    /// It draws lots, so that none is starved. Those that may be in trouble stay, since the answer must name them.
+    fn defer_surplus(&mut self, asked: &mut Vec<PartitionId>, part: &impl Part) {
+        if asked.len() <= self.visits_max {
+            return;
+        }
+        let may_wait = |&mut id: &mut PartitionId| {
+            let has_backlog = |sought| self.span.router.has_backlog(id, self.operator, sought);
+            id.is_opened() && !self.is_doubted(id) && part.sought(id).is_some_and(has_backlog)
+        };
+        let (mut surplus, lots) = (Vec::from_iter(asked.extract_if(.., may_wait)), RandomState::new());
+        surplus.sort_by_cached_key(|id| lots.hash_one(id));
+        asked.extend(surplus.drain(..self.visits_max.min(surplus.len())));
+        self.fates.extend(surplus.into_iter().map(|id| (id, Fate::Deferred)));
+    }
+
+    /// Has one round confirm that the synopses of these are the latest. Returns their blanks, and those to visit after all.
+    async fn confirm(
+        &self,
+        partitions: Vec<PartitionId>,
+        part: &impl Part,
+    ) -> (Vec<(PartitionId, Blank)>, Vec<PartitionId>) {
+        let (mut blanks, mut rest, (done, is_done)) = (Vec::new(), Vec::new(), oneshot::channel());
+        let Some(node) = self.span.shared().node().filter(|_| !partitions.is_empty()) else {
+            return (blanks, partitions);
+        };
+        let round = node.confirm(partitions, move || _ = done.send(()));
+        // A visit says why a partition is silent, and needs the other half of the time to find that out.
+        let patience = PART_WAIT_MAX.min(self.span.deadline - Instant::now()) / 2;
+        _ = tokio::time::timeout(patience, is_done).await;
+        for (partition, height) in round.heights() {
+            match self.blank(partition, part).filter(|blank| height.is_some_and(|height| height <= blank.height)) {
+                Some(blank) => blanks.push((partition, blank)),
+                None => rest.push(partition),
+            }
+        }
+        (blanks, rest)
     }
 
     async fn read_one(&self, partition: PartitionId, op: Operation, how: How) -> Answered {

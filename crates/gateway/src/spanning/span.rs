@@ -124,6 +124,11 @@ impl Span {
         self.cited.contains(&partition)
     }
 
+    /// A token may name a recovery in a partition of which it demands no block.
+    pub fn names_place_in(&self, partition: PartitionId) -> bool {
+        !self.named_in(partition).is_empty()
+    }
+
     fn named_in(&self, partition: PartitionId) -> &[Place] {
         let rest = &self.named[self.named.partition_point(|place| place.partition < partition)..];
         &rest[..rest.partition_point(|place| place.partition == partition)]

@@ -128,3 +128,28 @@ fn a_dark_ledger_that_uses_up_a_pages_time_ends_no_other_partitions_feed() {
         shown > 0
     });
 }
+
+#[test]
+fn a_gateway_that_visits_only_some_partitions_misses_no_booking_of_another_gateway_nor_any_from_before_its_start() {
+    let (mut cluster, _) = with_bookings();
+    cluster.start_gateway("agency", |_| {});
+    cluster.await_ready("agency");
+    let mut cursor = at(&cluster.post("agency", ACCOUNT, &json!({"op": "feed", "cursor": "now"})), "/next");
+    for key in (0..8).map(|number| format!("trip{number}")) {
+        assert_eq!(at(&cluster.post("agency", ACCOUNT, &find(&key)), "/booking/state"), "unknown");
+        cluster.commit(ACCOUNT, &bundle(&key));
+        assert_eq!(at(&cluster.post("agency", ACCOUNT, &find(&key)), "/booking/state"), "booked");
+        let page = cluster.post("agency", ACCOUNT, &json!({"op": "feed", "cursor": cursor}));
+        assert_eq!(Vec::from_iter(page.changes.iter().flatten().map(|change| &change.booking)), [&key]);
+        // A page that visits nothing ends where a visit would.
+        cursor = at(&page, "/next");
+        let again = cluster.send(&json!({"op": "feed", "cursor": cursor}));
+        assert_eq!((at(&again, "/changes"), at(&again, "/next")), (json!([]), cursor.clone()));
+    }
+    cluster.stop("agency");
+    cluster.start_gateway("agency", |_| {});
+    cluster.await_ready("agency");
+    for key in ["room", "trip", "trip7"] {
+        assert_eq!(at(&cluster.post("agency", ACCOUNT, &find(key)), "/booking/state"), "booked");
+    }
+}

@@ -15,6 +15,7 @@ pub mod plan;
 mod policy_audit;
 mod preference;
 pub mod supply;
+mod synopsis;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -140,14 +140,6 @@ fn search_page(search: &Search, ledger: LedgerId, at: Moment, view: ReadView) ->
     Ok(SearchPage { next: page.next.map(|next| scope.cursor(next)), ..page })
 }
 
-/// A number for the partition's opening, if it has one and this replica knows it. A recovery raises its ledger's epoch, so no
-/// later opening has the same.
-fn opening(view: ReadView) -> Option<u64> {
-    let first = view.replica.sets().first_ids();
-    let is_known = view.partition.is_opened() && !first.iter().any(|set| set.is_unknown());
-    is_known.then(|| first.iter().fold(1, |sum, set| sum + u64::from(set.epoch)))
-}
-
 fn feed_page(feed: &Feed, audience: Audience, (state, mut source): (View, Source), view: ReadView) -> Outcome {
     let (app, limit) = (view.replica.app(), feed.limit.unwrap_or(PAGE_DEFAULT) as usize);
     let (cited, mut page) = match feed_start(feed, view) {
@@ -156,7 +148,7 @@ fn feed_page(feed: &Feed, audience: Audience, (state, mut source): (View, Source
     };
     // A side that has been recovered knows itself what it has lost.
     if !page.next.has_passed_recovery() {
-        let opening = opening(view).or(cited);
+        let opening = view.opening().or(cited);
         page.is_cursor_dropped |= cited.is_some() && cited != opening;
         page.next.lineage = opening.unwrap_or(0);
     }
