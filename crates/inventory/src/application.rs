@@ -44,8 +44,9 @@ impl Application for Inventory {
         entries.iter().filter_map(|entry| self.open_carried(entry)).all(|entry| self.can_afford(&entry))
     }
 
-    fn check_imports(&self, block: &Hash) -> Result<(), Unproven> {
-        self.sources.check_block(self.network.scheme(), &self.blocks.get(block).ok_or(Unproven::False)?.unchecked)
+    fn check_imports(&self, block: &Hash, ledger: LedgerId) -> Result<(), Unproven> {
+        let imports = self.blocks.get(block).ok_or(Unproven::False)?.unchecked.iter();
+        self.sources.check_block(self.network.scheme(), imports.filter(|import| import.set.id.ledger == ledger))
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.

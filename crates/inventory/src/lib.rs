@@ -52,6 +52,7 @@ pub use crate::evidence::refuting::Refutation;
 pub use crate::evidence::weighing::{Restoration, Restored, weigh};
 pub use crate::executor::export::{Export, ExportVersion};
 pub use crate::inventory::Inventory;
+pub use crate::inventory::decisions::Decisions;
 pub use crate::joint::headroom::Headrooms;
 pub use crate::local::accusation::Accusation;
 pub use crate::local::import::IMPORT_TAG;

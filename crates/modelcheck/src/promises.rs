@@ -23,7 +23,7 @@ pub enum Promise {
     OverlapStands,
     /// A block that a ledger has recorded as committed is never void.
     VerdictStands,
-    /// No ledger decides a block with a false import.
+    /// The first ledger decides no block with a false import of its own.
     ImportsAreTrue,
     /// No ledger decides a block that begins a side with a false set, or jointly with one that all know to have retired.
     TrueOpenings,
@@ -39,7 +39,7 @@ impl Promise {
                 Promise::CutsOnlyUndecided => return false_cuts(world, node),
                 Promise::ImportsAreTrue if node.content != Content::FalseImport => return Vec::new(),
                 Promise::ImportsAreTrue => {
-                    return decisions(world, |ledger, block| world.extends(ledger, block, &node.hash));
+                    return decisions(world, |ledger, block| ledger == 0 && world.extends(ledger, block, &node.hash));
                 }
                 Promise::TrueOpenings => return false_openings(world, node),
                 _ if node.draft().links.len() < world.ledgers().len() => return Vec::new(),

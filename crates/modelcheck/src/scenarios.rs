@@ -24,6 +24,7 @@ pub const QUICK: &[Entry] = &[
     ("joint-handover", joint_handover),
     ("false-import", false_import),
     ("false-import-of-a-partner", false_import_of_a_partner),
+    ("false-import-that-a-partner-decides", false_import_that_a_partner_decides),
     ("lost-disk", lost_disk),
     ("recovery", recovery),
     ("recovery-with-one-witness", recovery_with_one_witness),
@@ -399,6 +400,25 @@ fn false_import_of_a_partner() -> Scenario {
         .ballot(0, 1, "A0", "Fa Xa")
         .keeps(&[ImportsAreTrue])
         .reaches("A:Xa")
+}
+
+/// B is correct, and doesn't check A's imports. Its votes must not vouch for them to A, nor to the validator that serves both.
+fn false_import_that_a_partner_decides() -> Scenario {
+    Scenario::default()
+        .set("A0", "s")
+        .set("B0", "s b c d")
+        .block("F", "A:origin B:origin")
+        .with_false_import()
+        .block("F2", "A:F B:F")
+        .block("Fa", "A:F")
+        .block("Fb", "B:F")
+        .block("Xa", "A:origin")
+        .ballot(0, 0, "A0 B0", "F F2")
+        .ballot(0, 1, "B0", "Fb")
+        .ballot(0, 1, "A0", "Fa Xa")
+        .ballot(1, 0, "A0 B0", "F2")
+        .keeps(&[NoFork, ImportsAreTrue])
+        .reaches("A:Xa B:Fb")
 }
 
 /// A recovers alone, beside or on top of a bundle's block, while B goes on.

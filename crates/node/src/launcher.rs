@@ -44,6 +44,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub lookout: SharedLookout,
     pub pools: Pools,
     pub memory: chimera_inventory::MemoryBudget,
+    pub decisions: chimera_inventory::Decisions,
     /// Those of the common workers, by their trunks' numbers.
     pub porches: Vec<Porch<H>>,
     pub workers: Mutex<Vec<JoinHandle<()>>>,

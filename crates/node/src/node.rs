@@ -195,6 +195,7 @@ impl<R: Send + 'static> Node<R> {
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
             memory: Default::default(),
+            decisions: Default::default(),
             started: Default::default(),
             parcels: Default::default(),
             taken_parcels: Default::default(),

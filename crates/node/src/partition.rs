@@ -138,7 +138,7 @@ fn open_replica<H: Hook>(
         }),
     };
     let app = match launcher.mirrors() {
-        false => Inventory::new(network.clone(), partition, inventory),
+        false => Inventory::new(network.clone(), partition, inventory).sharing(launcher.decisions.clone()),
         true => Inventory::mirror(network.clone(), partition, inventory, roles),
     };
     let mut checkpoint = handovers.newest()?;

@@ -15,7 +15,7 @@ use chimera_types::{
     Application, Disk, Entry, Evidence, Hash, Identity, LedgerId, Network, PartitionId, SetId, Sets, VoteKey,
 };
 
-/// Each export costs every validator of its destination a pairing, so those that follow another are spaced out.
+/// Each export costs its destination a block, so those that follow another are spaced out.
 const EXPORT_GAP: Duration = Duration::from_millis(300);
 /// How many more may follow at once after a quiet spell, so that an operator's few writes in a row don't wait.
 const EXPORT_BURST: u32 = 3;
@@ -27,6 +27,8 @@ const ACKNOWLEDGMENT_DELAY: [Duration; 2] = [Duration::from_secs(3), Duration::f
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
+/// Of the blocks that one turn has decided. More come only while a replica catches up, and nobody will import from those.
+const DECISIONS_SHARED_MAX: usize = 16;
 
 /// News for another partition. It makes any earlier parcel of the same slot needless.
 #[derive(Debug, Clone)]
@@ -106,6 +108,8 @@ pub struct Relayer {
     /// The sets that the other partitions were last told of, and how many the network listed then.
     announced: (Vec<SetId>, usize),
     evidence: Vec<Arc<Evidence>>,
+    /// Since the last turn. Before the first there is nothing, since a replay verifies no signature.
+    decided: Option<Vec<(LedgerId, Hash)>>,
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
     retry: bool,
@@ -128,6 +132,7 @@ impl Relayer {
             exported: BTreeMap::new(),
             announced: Default::default(),
             evidence: Vec::new(),
+            decided: None,
             waiting: BTreeMap::new(),
             retry: false,
             dropped: false,
@@ -161,7 +166,11 @@ impl Relayer {
             Output::Evidence(evidence) => self.evidence.push(evidence.clone()),
             Output::Dropped(_) => (self.retry, self.dropped) = (true, true),
             Output::Restored => (self.retry, self.exported) = (true, BTreeMap::new()),
-            Output::Decided { .. } | Output::Changed => self.retry = true,
+            Output::Decided { ledger, hash, .. } => {
+                self.decided.iter_mut().for_each(|decided| decided.push((*ledger, *hash)));
+                self.retry = true;
+            }
+            Output::Changed => self.retry = true,
             _ => {}
         }
     }
@@ -237,6 +246,7 @@ impl Relayer {
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
+        self.share_decisions(replica);
         if std::mem::take(&mut self.dropped) {
             self.recall_outdated(replica.app().borrow());
         }
@@ -253,6 +263,20 @@ impl Relayer {
             parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
         }
         parcels
+    }
+
+    /// Any decided block may be the one that a leader imports from, so these aren't spaced out as exports are.
+    fn share_decisions<A, D>(&mut self, replica: &Replica<A, D>)
+    where
+        A: Application + Borrow<Inventory>,
+        D: Disk,
+    {
+        let (inventory, sets): (&Inventory, _) = (replica.app().borrow(), replica.sets());
+        let decided = self.decided.replace(Vec::new()).into_iter().flatten().rev();
+        let own = decided.filter(|&(ledger, _)| sets.latest(ledger).weight_of(&self.validator) > 0);
+        for (ledger, block) in own.take(DECISIONS_SHARED_MAX) {
+            replica.proof(&block).inspect(|proof| inventory.decisions().note(ledger, proof, sets));
+        }
     }
 
     fn reveal<A, D>(&mut self, replica: &mut Replica<A, D>)

@@ -55,6 +55,7 @@ pub struct Chains {
     pub blocks: BTreeMap<Hash, Known>,
     /// Blocks whose results an adversary made up.
     pub wrong_blocks: BTreeSet<Hash>,
+    pub contraband: crate::smuggling::Contraband,
     chains: BTreeMap<(PartitionId, LedgerId), Chain>,
     /// Each set that a correct validator has adopted.
     weights: BTreeMap<SetId, Weights>,
@@ -71,6 +72,7 @@ impl Chains {
         let mut chains = Chains {
             blocks: BTreeMap::new(),
             wrong_blocks: BTreeSet::new(),
+            contraband: BTreeMap::new(),
             chains: BTreeMap::new(),
             weights: BTreeMap::new(),
             latest: Vec::new(),
@@ -147,6 +149,10 @@ impl Chains {
         group(votes.into_iter().flatten().filter(|(_, block)| *block == statement.block).map(|(voter, _)| *voter))
     }
 
+    pub fn has_one_b_at(&self, partition: PartitionId, ballot: &Ballot, height: Height) -> bool {
+        self.one_bs.contains_key(&(partition, ballot.clone(), height))
+    }
+
     pub fn snapshot_made(&mut self, manifest: &Manifest) -> Verdict {
         let first = self.snapshots.entry(manifest.header.hash()).or_insert_with(|| manifest.statement());
         ensure!(*first == manifest.statement(), "two snapshots of block {:?} differ", manifest.header.hash());
@@ -220,6 +226,7 @@ impl World {
     pub fn record_vote(&mut self, seat: Seat, statement: &Statement) -> Verdict {
         let (voter, Statement { kind, ballot, height, block }) = (seat.process, statement);
         ensure!(!self.chains.wrong_blocks.contains(block), "v{voter} voted for wrong outcomes");
+        self.check_for_contraband(seat, statement)?;
         self.check_right_to_vote(seat, statement)?;
         if *kind == Kind::OneB && !self.processes[voter].excused {
             let votes = self.chains.one_bs.entry((seat.partition, ballot.clone(), *height)).or_default();

@@ -101,6 +101,12 @@ paths! {
     ValidatorRotated,
     /// A set that had handed over signed a made-up transfer.
     RetiredImport,
+    /// A block with an import that was never sent had a partner's polka, which its own ledger was shown.
+    Smuggled,
+    /// A leader ordered a true transfer, from a block that was executed and not decided.
+    SmuggledEarly,
+    /// A leader ordered a true import with a false signature.
+    ProofSpoiled,
     /// It signed another past for a replica that was behind.
     RetiredPast,
     /// It did so for a gateway, with an extract that fits the false header.

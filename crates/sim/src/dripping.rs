@@ -83,7 +83,12 @@ impl World {
         Some(message)
     }
 
-    fn restart_leaders_before(&mut self, seat: Seat) -> Verdict {
+    /// Hides the blocks of a leader's own replica in the same way, or ends that.
+    pub fn muffle_leader(&mut self, seat: Option<Seat>) {
+        self.meddling.dripper = seat.map(|seat| Dripper { seat, awaits_its_turn: false });
+    }
+
+    pub fn restart_leaders_before(&mut self, seat: Seat) -> Verdict {
         for _ in 0..TERMS_MAX {
             let leads = |other: &Seat| self.replica(*other).is_some_and(|replica| replica.is_leader());
             let leader = self.seats().filter(|other| other.partition == seat.partition).find(leads);

@@ -43,6 +43,7 @@ mod rumours;
 mod sabotage;
 mod scheming;
 mod script;
+mod smuggling;
 mod statements;
 mod stuffing;
 mod succession;

@@ -73,6 +73,7 @@ pub struct Process {
     pub hosts: BTreeMap<PartitionId, Host>,
     /// For partitions that haven't started.
     pub parcels: Vec<(PartitionId, Parcel)>,
+    pub decisions: chimera_inventory::Decisions,
 }
 
 /// A replica, and what its driver keeps.
@@ -128,6 +129,7 @@ impl Process {
             reads_at: None,
             hosts: BTreeMap::new(),
             parcels: Vec::new(),
+            decisions: Default::default(),
         };
         let mut all: Vec<_> =
             (0..cast.cards.len()).map(|id| new(format!("v{id}"), &KEYS.validators[id], Some(id))).collect();
@@ -190,6 +192,7 @@ impl World {
         self.trace(|| format!("{} starts", self.processes[id].name));
         self.processes[id].lookout = Lookout::new(self.processes[id].life.into(), Duration::from_micros(self.now));
         self.schedule_sight(self.now, id, Sight::Timer);
+        self.processes[id].decisions = Default::default();
         self.recall_births(id);
         self.open_wanted(id)
     }
@@ -310,7 +313,7 @@ impl World {
         let config = chimera_inventory::Config { keep_receipts, ..self.inventory_config(seed, cold) };
         let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
         let inventory = match process.validator {
-            Some(_) => Inventory::new(self.network.clone(), partition, config),
+            Some(_) => Inventory::new(self.network.clone(), partition, config).sharing(process.decisions.clone()),
             None => Inventory::mirror(self.network.clone(), partition, config, roles),
         };
         let config = Config {

@@ -63,23 +63,7 @@ impl World {
         });
         ensure!(!replica.app().may_sign(&Author::Operator(ledger), &me), "P3: {seat:?} has taken a forged import");
 
-        let unit = Lot { pool: POOLS[0].into(), units: [0].into_iter().collect() };
-        let transfer = [encode(&(0u8, unit)), encode(&(4u8, vec![me]))].concat();
-        let chain = Hash::of("chimera/1/transfer", &(Hash::ZERO, Hash::of_bulk(&transfer)));
-        let (head, salt, path, extracts) =
-            ((channel.received + 1, chain, 0u64, 0u64), Hash::ZERO, Vec::<Hash>::new(), Hash::ZERO);
-        let root = Hash::of("chimera/4/head", &(salt, ledger, seat.partition, head));
-        let forge = |(set, mut header): (Arc<ValidatorSet>, Header), has_keys: bool| {
-            let unrelated = self.sign_as(&set, &header, &me)?.signature;
-            header.results.channels = Rules::V4.digest("channels", &(root, extracts));
-            header.results.handovers.clear();
-            let mut quorum = self.sign_as(&set, &header, &me)?;
-            quorum.signature = if has_keys { quorum.signature } else { unrelated };
-            let (proof, heads) =
-                (Proof { header, descendants: Vec::new(), quorums: vec![quorum] }, (head, salt, &path, extracts));
-            let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![&transfer], Vec::<Hash>::new());
-            Some(Entry::Application(encode(&import).into()))
-        };
+        let forge = |source, has_keys| self.forged_import(seat, ledger, channel.received, source, has_keys);
         let (retired, unsigned) = (retired.and_then(|old| forge(old, true)), present.and_then(|new| forge(new, false)));
 
         // A Byzantine leader may order them all the same.
@@ -95,6 +79,41 @@ impl World {
             self.coverage.reach(Path::RetiredImport);
         }
         Ok(())
+    }
+
+    /// The transfer after the `received` ones, in an altered header of its source. Without the set's keys its signature is wrong.
+    fn forged_import(
+        &self,
+        to: Seat,
+        ledger: LedgerId,
+        received: u64,
+        (set, mut header): (Arc<ValidatorSet>, Header),
+        has_keys: bool,
+    ) -> Option<Entry> {
+        let me = KEYS.gateways[0].identity();
+        let unit = Lot { pool: POOLS[0].into(), units: [0].into_iter().collect() };
+        let transfer = [encode(&(0u8, unit)), encode(&(4u8, vec![me]))].concat();
+        let chain = Hash::of("chimera/1/transfer", &(Hash::ZERO, Hash::of_bulk(&transfer)));
+        let (head, salt, path, extracts) =
+            ((received + 1, chain, 0u64, 0u64), Hash::ZERO, Vec::<Hash>::new(), Hash::ZERO);
+        let root = Hash::of("chimera/4/head", &(salt, ledger, to.partition, head));
+        let unrelated = self.sign_as(&set, &header, &me)?.signature;
+        header.results.channels = Rules::V4.digest("channels", &(root, extracts));
+        header.results.handovers.clear();
+        let mut quorum = self.sign_as(&set, &header, &me)?;
+        quorum.signature = if has_keys { quorum.signature } else { unrelated };
+        let (proof, heads) =
+            (Proof { header, descendants: Vec::new(), quorums: vec![quorum] }, (head, salt, &path, extracts));
+        let import = (IMPORT_TAG, ledger, proof, heads, Hash::ZERO, vec![&transfer], Vec::<Hash>::new());
+        Some(Entry::Application(encode(&import).into()))
+    }
+
+    /// One that claims to come from the ledger's base chain, and from its present set.
+    pub fn made_up_import(&self, to: Seat, ledger: LedgerId) -> Option<Entry> {
+        let home = self.network.base_chain(ledger);
+        let header = self.chains.blocks.get(&self.chains.tip(home, ledger))?.block.header.clone();
+        let set = self.replica(to)?.sets().get(header.draft.link(ledger)?.set)?;
+        self.forged_import(to, ledger, self.replica(to)?.app().channel(ledger, home).received, (set, header), false)
     }
 
     /// P1: answers a replica that is behind a handover with another past, as if the peer that it asks had the old keys.

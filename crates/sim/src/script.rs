@@ -101,6 +101,7 @@ impl World {
         if self.cast.rogue.is_none() {
             self.withstand_a_drip()?;
         }
+        self.withstand_a_smuggler()?;
         if self.cast.rogue.is_none() && self.dice.percent(60) {
             self.withstand_false_state()?;
         }

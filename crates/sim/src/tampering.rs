@@ -1,13 +1,15 @@
-//! Alters what no signature covers directly: the signature of a batch, and the quorums that travel with a proposal.
+//! Alters what no signature covers directly: the signatures of batches and imports, and the quorums that travel with a proposal.
 //! Also makes blocks of more signatures than they may have.
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use chimera_consensus::{Message, Proposal};
 use chimera_ops::{Batch, SIGNATURE_WORK};
-use chimera_types::{BLOCK_WORK_MAX, Block, Entry, Hash, Rules};
+use chimera_types::{BLOCK_WORK_MAX, Block, Draft, Entry, Hash, LedgerId, Proof, Rules, encode};
 
 use crate::Path;
+use crate::retired::IMPORT_TAG;
 use crate::world::{Seat, World};
 
 impl World {
@@ -15,7 +17,8 @@ impl World {
     pub fn tamper(&mut self, seat: Seat, original: &Proposal, leads: bool) -> Option<Message> {
         let overwritten = leads.then(|| self.with_a_signature_overwritten(seat, original)).flatten();
         let invalid = overwritten.or_else(|| leads.then(|| self.overloaded(seat, original)).flatten());
-        let altered = invalid.or_else(|| self.with_other_quorums(original))?;
+        let spoiled = invalid.or_else(|| leads.then(|| self.with_a_proof_spoiled(seat, original)).flatten());
+        let altered = spoiled.or_else(|| self.with_other_quorums(original))?;
         Some(Message::Proposal(Arc::new(altered)))
     }
 
@@ -40,6 +43,25 @@ impl World {
         self.chains.wrong_blocks.insert(block.header.hash());
         self.coverage.reach(Path::SignatureOverwritten);
         let proposal = self.signed(seat, original, block);
+        self.vote_blindly(seat, &proposal);
+        Some(proposal)
+    }
+
+    /// The import is true, so voters whose replicas have its source's decision take it. The others can't, unless they follow.
+    fn with_a_proof_spoiled(&mut self, seat: Seat, original: &Proposal) -> Option<Proposal> {
+        let mut entries = original.block.entries.clone();
+        entries.iter_mut().find_map(|entry| {
+            let Entry::Application(bytes) = entry else { return None };
+            let mut rest = bytes.strip_prefix(&[IMPORT_TAG])?;
+            let (ledger, mut proof) = <(LedgerId, Proof)>::deserialize(&mut rest).ok()?;
+            proof.quorums.first_mut()?.signature.0[0] ^= 1;
+            *bytes = [&encode(&(IMPORT_TAG, ledger, proof)), rest].concat().into();
+            Some(())
+        })?;
+        let body = Rules::LATEST.body_digest(&Vec::from_iter(entries.iter().map(Entry::hash)));
+        let header = self.rehearse(seat, Draft { body, ..original.block.header.draft.clone() }, &entries)?;
+        self.coverage.reach(Path::ProofSpoiled);
+        let proposal = self.signed(seat, original, Block { header, entries });
         self.vote_blindly(seat, &proposal);
         Some(proposal)
     }

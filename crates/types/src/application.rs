@@ -182,9 +182,9 @@ pub trait Application {
         true
     }
 
-    /// Verifies the signatures on which an executed block's imports rest. Execution skips those, since only a validator's
-    /// replica of their source has the keys. Replicas needn't agree on this.
-    fn check_imports(&self, _block: &Hash) -> Result<(), Unproven> {
+    /// Checks that `ledger` has decided the sources of its imports in an executed block. Execution skips that, since only a
+    /// validator's replica of a source has the keys. Replicas needn't agree on this.
+    fn check_imports(&self, _block: &Hash, _ledger: LedgerId) -> Result<(), Unproven> {
         Ok(())
     }
 

@@ -27,7 +27,7 @@ pub enum Command {
     Slow(u64),
     /// A bundle whose block sends what another partition waits for.
     Urgent(u64),
-    /// Own business that executes like any other, and that only voters can find out.
+    /// The first ledger's import that executes like any other, and that only voters can find out.
     FalseImport,
     /// The first ledger's import that admits the accounts.
     Admission,
@@ -189,8 +189,8 @@ impl Application for Tape {
         })
     }
 
-    fn check_imports(&self, block: &Hash) -> Result<(), Unproven> {
-        if self.false_imports.contains(block) { Err(Unproven::False) } else { Ok(()) }
+    fn check_imports(&self, block: &Hash, ledger: LedgerId) -> Result<(), Unproven> {
+        if ledger == 0 && self.false_imports.contains(block) { Err(Unproven::False) } else { Ok(()) }
     }
 
     fn transfers_after(&self, _: &[Entry], _: LedgerId, _: PartitionId) -> u64 {

@@ -5,7 +5,7 @@
 //! nobody can prove, and that grows old. Over a third of the ledger voted for it though, and will again. The rest then
 //! follow their *partial polka*. `journal/block-time.md` shows how simpler rules fail.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use chimera_types::{CLOCK_TOLERANCE_MS, Hash, Header, Height, LedgerId, Quorum, Statement};
 
@@ -20,8 +20,8 @@ const REMEMBERED_MAX: usize = 2 * WINDOW as usize;
 pub(crate) struct Timeliness {
     /// Blocks that were timely when their proposal came. Fetching and executing them may take longer than the tolerance.
     punctual: VecDeque<Hash>,
-    /// The blocks under this validator's votes, on each ledger's chain.
-    endorsed: BTreeSet<(Height, Hash, LedgerId)>,
+    /// The blocks under this validator's votes, on each ledger's chain, and whether any of those votes was for that ledger.
+    endorsed: BTreeMap<(Height, Hash, LedgerId), bool>,
     /// Not yet verified, since most are never needed.
     partial_polkas: VecDeque<Quorum>,
 }
@@ -58,15 +58,22 @@ impl Timeliness {
         let (_, _, round) = vote.rank;
         for chain in node.draft().links.iter().map(|link| link.set.ledger).filter(|&l| round == 0 || l == ledger) {
             for step in tree.chain(chain, &vote.block) {
-                if !self.endorsed.insert((step.height(), step.hash, chain)) {
+                let (key, is_own) = ((step.height(), step.hash, chain), chain == ledger);
+                if self.endorsed.get(&key).is_some_and(|&was_own| was_own || !is_own) {
                     break;
                 }
+                self.endorsed.insert(key, is_own);
             }
         }
     }
 
     pub fn is_endorsed(&self, ledger: LedgerId, node: &Node) -> bool {
-        self.endorsed.contains(&(node.height(), node.hash, ledger))
+        self.endorsed.contains_key(&(node.height(), node.hash, ledger))
+    }
+
+    /// Whether it lies under a vote that this validator has cast as one of that ledger's.
+    pub fn is_endorsed_as_member(&self, ledger: LedgerId, node: &Node) -> bool {
+        self.endorsed.get(&(node.height(), node.hash, ledger)) == Some(&true)
     }
 
     pub fn on_partial_polka(&mut self, votes: Quorum) {

@@ -69,7 +69,9 @@ impl Voter {
         self.check_block(candidate, node)?;
         // Rules 1 and 2.
         self.acceptor.check_one_b(vote, mine, chain)?;
-        let credible = vote.ballot.ledgers().try_for_each(|ledger| self.check_credible(cx, chain, app, ledger, node));
+        let timely = vote.ballot.ledgers().try_for_each(|ledger| self.check_timely(cx, chain, app, ledger, node));
+        let credible =
+            timely.and_then(|()| mine.iter().try_for_each(|&ledger| self.check_imports(chain, app, ledger, node)));
         credible.or_else(|doubt| require(candidate.is_followed(), doubt))?;
         require(self.advance(|acceptor| acceptor.one_b(vote, mine, chain)), VoteRefusal::WrongSets)?;
         Ok(self.cast(chain, vote.clone(), mine))
@@ -168,8 +170,20 @@ impl Voter {
         require(is_vouched || settles_truly(chain, node), VoteRefusal::FalseVerdict)
     }
 
-    /// Rule 5: whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
+    /// For a leader: whether rule 5 lets a ledger's validators vote for the block, as far as this one can tell.
     pub fn check_credible(
+        &self,
+        cx: &Context,
+        chain: &Chain,
+        app: &dyn Application,
+        ledger: LedgerId,
+        node: &Node,
+    ) -> Result<(), VoteRefusal> {
+        self.check_timely(cx, chain, app, ledger, node).and_then(|()| self.check_imports(chain, app, ledger, node))
+    }
+
+    /// Rule 5: whether a correct leader could have made the block and its ancestors just now, unless they are vouched for.
+    fn check_timely(
         &self,
         cx: &Context,
         chain: &Chain,
@@ -187,11 +201,12 @@ impl Voter {
             self.timeliness.check(chain.tree(), step, cx.now.wall_ms)?;
             let agreed = Rules::numbered(app.agreed_rules(step.draft()));
             require(Rules::of(step.draft(), &step.entry_hashes) == agreed, VoteRefusal::WrongRules)
-        })?;
-        self.check_imports(chain, app, ledger, node)
+        })
     }
 
-    /// The part of rule 5 that execution leaves to voters: the signatures that prove the imports.
+    /// The part of rule 5 that execution leaves to a ledger's own validators: that it has sent what it imports.
+    ///
+    /// Partners don't check that. So only the ledger's own polka vouches for a block, or a vote that was cast for this ledger.
     pub fn check_imports(
         &self,
         chain: &Chain,
@@ -199,7 +214,10 @@ impl Voter {
         ledger: LedgerId,
         node: &Node,
     ) -> Result<(), VoteRefusal> {
-        let checked = self.unvouched(chain, ledger, node).try_for_each(|step| app.check_imports(&step.hash));
+        let is_vouched =
+            |step: &Node| self.timeliness.is_endorsed_as_member(ledger, step) || chain.has_polka(ledger, &step.hash);
+        let mut unvouched = undecided(chain, ledger, node).take_while(|step| !is_vouched(step));
+        let checked = unvouched.try_for_each(|step| app.check_imports(&step.hash, ledger));
         checked.map_err(|unproven| match unproven {
             Unproven::LacksKeys => VoteRefusal::LacksKeys,
             Unproven::False => VoteRefusal::FalseImport,
@@ -323,6 +341,7 @@ impl Voter {
 mod tests {
     use super::*;
     use crate::VoteRefusal::*;
+    use crate::fakes::Tape;
     use crate::testing::{A, B, Forest, Stub, context, joint_ballot, quorum, verified};
 
     const NOW_MS: u64 = 100_000;
@@ -423,6 +442,27 @@ mod tests {
         let (mut witness, old, child) = bench();
         witness.see_polka(0, old);
         assert_eq!(witness.vote(1, child), Ok(()));
+    }
+
+    #[test]
+    fn only_its_own_ledger_checks_an_import_and_no_word_of_a_partner_vouches_for_it() {
+        let mut forest = Forest::new();
+        let forged = forest.joint(forest.root(), NOW_MS);
+        let child = forest.joint(forged, NOW_MS);
+        let (mut bench, app) = (Bench::new(forest), Tape { false_imports: [forged; _], ..Tape::default() });
+        let (cx, vote) = (context(0), bench.statement(joint_ballot(0), child));
+        let one_b = |bench: &mut Bench, mine, others: std::ops::Range<u8>| {
+            let (voters, chain) = (cx.sets().voters(&vote.ballot).unwrap(), &bench.chain);
+            let partial_polka = Signed::check(cx.sets(), &voters, quorum(vote.clone(), others));
+            let candidate =
+                Candidate { cx: &cx, chain, app: &app, vote: &vote, mine, is_overdrawn: false, partial_polka };
+            bench.voter.one_b(&candidate).map(drop)
+        };
+        assert_eq!(one_b(&mut bench, &[B], 4..5), Ok(()));
+        bench.chain.raise(&verified(vote.clone(), 4..8));
+        assert_eq!(one_b(&mut bench, &[A, B], 3..8), Err(FalseImport));
+        assert_eq!(one_b(&mut bench, &[A], 1..3), Ok(()), "over a third of its own ledger is followed");
+        assert_eq!(one_b(&mut bench, &[A], 4..5), Ok(()), "that vote vouches for the import");
     }
 
     #[test]

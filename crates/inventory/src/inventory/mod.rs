@@ -1,6 +1,7 @@
 //! The state of one partition at every executed block, and the indexes and caches beside it.
 
 pub mod dates;
+pub mod decisions;
 pub mod disputes;
 pub mod key_index;
 pub mod place;
@@ -18,6 +19,7 @@ use crate::config::Config;
 use crate::extracts::export::Exports;
 use crate::extracts::history::History;
 use crate::extracts::mirror::Mirror;
+use crate::inventory::decisions::Decisions;
 use crate::inventory::disputes::Disputes;
 use crate::inventory::key_index::KeyIndex;
 use crate::inventory::signatures::Signatures;
@@ -115,6 +117,15 @@ impl Inventory {
         roles: Vec<(Author, Identity)>,
     ) -> Inventory {
         Inventory { mirror: Some(Mirror::new(roles)), ..Inventory::new(network, partition, config) }
+    }
+
+    /// Lets its imports rest on what the same validator's other replicas have verified.
+    pub fn sharing(self, decisions: Decisions) -> Inventory {
+        Inventory { sources: Sources::sharing(decisions), ..self }
+    }
+
+    pub fn decisions(&self) -> &Decisions {
+        &self.sources.decisions
     }
 
     /// Takes in a network that has grown. That gives names to reads, and has no effect on the state.

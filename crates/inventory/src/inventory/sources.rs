@@ -1,4 +1,5 @@
-//! How a voter checks the signature that proves an import.
+//! How a voter checks that an import's source is decided. Its own replica of the source mostly [knows](super::decisions), and
+//! otherwise it verifies the import's signature.
 //!
 //! The weight that counts is that of the importing side's own set. But the source's other ledgers have signed in the same sum, so
 //! a base chain needs their keys too. It takes those from this validator's replica of the source, and its state knows no partner.
@@ -12,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use chimera_types::{Committee, Hash, LedgerId, PartitionId, Quorum, Rejection, Scheme, Sets, Unproven};
 
+use crate::inventory::decisions::Decisions;
 use crate::local::import::Unchecked;
 
 /// A waiting vote asks again at every turn, and each verdict costs a pairing.
@@ -31,11 +33,18 @@ struct Known {
 
 /// Relayers and voters add to it while they only read the state.
 #[derive(Default)]
-pub struct Sources(Mutex<Known>);
+pub struct Sources {
+    known: Mutex<Known>,
+    pub decisions: Decisions,
+}
 
 impl Sources {
+    pub fn sharing(decisions: Decisions) -> Sources {
+        Sources { known: Mutex::default(), decisions }
+    }
+
     fn known(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Takes the sets of this validator's replica of another partition, unless newer ones are here.
@@ -53,9 +62,13 @@ impl Sources {
     }
 
     /// For a voter.
-    pub fn check_block(&self, scheme: Scheme, imports: &[Unchecked]) -> Result<(), Unproven> {
+    pub fn check_block<'a>(
+        &self,
+        scheme: Scheme,
+        imports: impl Iterator<Item = &'a Unchecked>,
+    ) -> Result<(), Unproven> {
         let mut cards = CARDS_PER_LOOK;
-        imports.iter().try_for_each(|import| {
+        imports.filter(|import| !self.decisions.has_block_of(import)).try_for_each(|import| {
             let known = &mut *self.known();
             known.check(scheme, import, &mut cards).inspect_err(|&unproven| {
                 known.doubted.extend((unproven == Unproven::False && import.cites_partners()).then_some(import.source));
@@ -64,12 +77,17 @@ impl Sources {
     }
 
     /// For a leader, or whoever would blame it. Anybody may have sent the import, so no card is checked, and no doubt raised.
+    ///
+    /// The proof itself must be right, for the voters whose replicas of the source lag.
     pub fn screen(&self, scheme: Scheme, import: &Unchecked) -> Result<(), Rejection> {
         let known = &mut *self.known();
         if let Some(sets) = known.sets.get(&import.source).filter(|_| known.doubted.contains(&import.source))
             && with_partners(sets, &import.quorum, import.set.id.ledger) != import.quorum
         {
             return Err(Rejection::Invalid);
+        }
+        if self.decisions.has_proof_of(import) {
+            return Ok(());
         }
         known.check(scheme, import, &mut 0).map_err(|unproven| match unproven {
             Unproven::LacksKeys => Rejection::Early,

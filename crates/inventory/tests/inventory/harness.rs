@@ -199,7 +199,7 @@ impl Chain {
         (self.concerns, self.footprint) = (concerns, footprint);
         let header = Header { draft, results };
         let hash = header.hash();
-        if self.app.check_imports(&hash).is_err() {
+        if ledgers.iter().any(|&ledger| self.app.check_imports(&hash, ledger).is_err()) {
             self.app.discard(&hash);
             return Err(NO_VOTE.into());
         }

@@ -111,9 +111,9 @@ fn a_partners_handover_gives_a_base_chain_nothing_to_order_and_its_voters_wait_f
     world.send(move_rooms("m", 3, "hotel+rail", "hotel"));
     let (voter, tip) = voter_of(world.chain("hotel"));
     voter.learn_sets(&Sets::new(NETWORK.clone(), world.main().id).into());
-    assert_eq!(voter.check_imports(&tip), Err(Unproven::LacksKeys));
+    assert_eq!(voter.check_imports(&tip, HOTEL), Err(Unproven::LacksKeys));
     voter.learn_sets(&world.main().sets.clone().into());
-    assert_eq!(voter.check_imports(&tip), Ok(()));
+    assert_eq!(voter.check_imports(&tip, HOTEL), Ok(()));
 }
 
 /// Another replica of the hotel's base chain, which has executed its blocks and carried nothing, and the last block.

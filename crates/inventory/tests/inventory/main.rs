@@ -28,6 +28,7 @@ mod harness;
 mod holds;
 mod homing;
 mod hushing;
+mod importing;
 mod indistinct;
 mod introducing;
 mod keeping;
