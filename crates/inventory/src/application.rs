@@ -134,17 +134,11 @@ impl Application for Inventory {
     }
 
     fn sides(&self) -> Vec<(PartitionId, Epoch)> {
-        self.openings().sides.iter().map(|(&side, &epoch)| (side, epoch)).collect()
+        self.sides_since(&Default::default())
     }
 
     fn sides_version(&self) -> u64 {
         self.openings().sides.size() as u64
-    }
-
-    fn proposed_sides(&self) -> Vec<PartitionId> {
-        let (latest, decided) = (&self.sides[0].state.summary.openings.sides, &self.openings().sides);
-        let all = latest.keys().take_while(|_| latest.size() > decided.size());
-        all.copied().filter(|side| !decided.contains_key(side)).collect()
     }
 
     fn party_of(&self, key: &Identity) -> Option<Party> {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use chimera_consensus::{Now, Standing};
+use chimera_inventory::SidesSeen;
 use chimera_types::{Application, Identity, LedgerId, PartitionId, SetId};
 
 use crate::births::Births;
@@ -29,7 +30,7 @@ pub(crate) struct Sides {
     /// The sides that have yet to start, since the process lacks a member's charter, as they stood when it saw them.
     passed_over: BTreeMap<(PartitionId, SetId), (Standing, Birth)>,
     /// That of each base chain's list when it was last read.
-    versions: BTreeMap<LedgerId, u64>,
+    versions: BTreeMap<LedgerId, (u64, SidesSeen)>,
     /// The latest set of each of a validator's base chains, and whom that allows.
     pub partners: BTreeMap<LedgerId, (SetId, BTreeSet<LedgerId>)>,
     pub invitations: Invitations,
@@ -100,10 +101,14 @@ impl<H: Hook> Launcher<H> {
     /// Starts the sides that a base chain has opened.
     pub fn start_sides(self: &Arc<Self>, ledger: LedgerId, base: &Replica) -> Result<()> {
         let version = base.app().sides_version();
-        if self.sides.lock().versions.insert(ledger, version) != Some(version) {
+        let earlier = self.sides.lock().versions.get(&ledger).cloned();
+        if earlier.as_ref().is_none_or(|earlier| earlier.0 != version) {
+            self.sides.lock().versions.insert(ledger, (version, base.app().sides_seen()));
+            // A side that was passed over needs another look.
+            let seen = earlier.filter(|_| self.sides.lock().passed_over.is_empty()).unwrap_or_default().1;
             // Only now, or the review that follows a growth could be lost.
             let duties = self.shared.duties();
-            for (partition, epoch) in base.app().sides() {
+            for (partition, epoch) in base.app().sides_since(&seen) {
                 let (mut sides, set) = (self.sides.lock(), SetId { ledger, epoch });
                 let (standing, birth) = match self.validates() {
                     true if !sides.births.has_logged(partition) => {

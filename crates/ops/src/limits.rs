@@ -1,6 +1,8 @@
 //! The limits on one operation and one batch. Gateways and validators both enforce them.
 
 pub const OPERATION_BYTES_MAX: usize = 256 << 10;
+/// A read may be longer, since a cursor or a token can name every partition of its party.
+pub const READ_BYTES_MAX: usize = 2 << 20;
 pub const LEGS_MAX: usize = 8;
 pub const OPTIONS_PER_LEG_MAX: usize = 32;
 pub const POOLS_PER_OPTION_MAX: usize = 31;
@@ -28,8 +30,8 @@ pub const MARGIN_MAX: u32 = 10_000;
 /// New cards in one operation, each of which costs every validator a pairing.
 pub const CARDS_MAX: usize = 16;
 /// The partitions that one ledger opens, and those that one of its accounts may open for it.
-pub const SIDES_MAX: usize = 4_096;
-pub const ACCOUNT_OPENINGS_MAX: u32 = 2_048;
+pub const SIDES_MAX: usize = 16_000;
+pub const ACCOUNT_OPENINGS_MAX: usize = 10_000;
 /// Those that it opens because a partner has much stock there.
 pub const INVITED_SIDES_MAX: u32 = 128;
 

@@ -266,8 +266,8 @@ impl Form for Pull {
             Ask::Tally(all) => POOL * all.len(),
             Ask::Pools(pools) | Ask::Recall(_, pools) => POOL * (1 + pools.len()),
             Ask::RecallSome(_, all) => POOL * (1 + all.iter().map(Wanted::most).sum::<usize>()),
-            // It may look at every side.
-            Ask::Aliases(_) => crate::limits::SIDES_MAX / 16,
+            // It looks at every side, but only when it names a ledger that is new for its account.
+            Ask::Aliases(_) => 256,
         }
     }
 }

@@ -89,10 +89,20 @@ impl<'de> Deserialize<'de> for Request {
 impl Request {
     /// Parses one operation, normalizes its pool names and checks it against the limits.
     pub fn parse(json: &[u8]) -> Result<Request, OpError> {
-        if json.len() > OPERATION_BYTES_MAX {
-            let message = format!("an operation takes at most {OPERATION_BYTES_MAX} bytes");
-            return Err(OpError::new(ErrorCode::TooLarge, message));
+        if json.len() <= OPERATION_BYTES_MAX {
+            return Request::parse_any(json);
         }
+        let parsed = (json.len() <= READ_BYTES_MAX).then(|| Request::parse_any(json));
+        parsed.and_then(Result::ok).filter(|request| request.op.is_read()).ok_or_else(Request::too_large)
+    }
+
+    pub fn too_large() -> OpError {
+        let message =
+            format!("an operation takes at most {OPERATION_BYTES_MAX} bytes, and a valid read {READ_BYTES_MAX}");
+        OpError::new(ErrorCode::TooLarge, message)
+    }
+
+    fn parse_any(json: &[u8]) -> Result<Request, OpError> {
         if let Some((op, options)) = scan(json) {
             return Request::checked(op, options);
         }

@@ -110,6 +110,23 @@ fn an_error_names_its_field() {
 }
 
 #[test]
+fn a_feed_resumes_from_a_place_in_each_of_a_ledgers_partitions_and_no_write_is_so_long() {
+    let sides = (0..limits::SIDES_MAX).map(|at| format!(",{at}=123456789.12345.0.0.0.{}", u64::MAX));
+    let read = json!({"op": "feed", "cursor": format!("all{}", String::from_iter(sides))}).to_string();
+    assert!(read.len() > limits::OPERATION_BYTES_MAX);
+    let Operation::Feed(feed) = Request::parse(read.as_bytes()).unwrap().op else { panic!("not a feed") };
+    assert_eq!(feed.starts().unwrap().unwrap().positions.len(), limits::SIDES_MAX);
+
+    let write =
+        json!({"op": "stock", "key": "k", "ledger": "hotel", "pool": "room", "units": "0-9", "partition": "hotel"});
+    let padded = |json: &str, length: usize| Request::parse((" ".repeat(length - json.len()) + json).as_bytes());
+    for (json, most) in [(write.to_string(), limits::OPERATION_BYTES_MAX), (read, limits::READ_BYTES_MAX)] {
+        assert!(padded(&json, most).is_ok());
+        assert_eq!(padded(&json, most + 1).unwrap_err().code, ErrorCode::TooLarge);
+    }
+}
+
+#[test]
 fn what_is_no_object_or_too_large_is_turned_away() {
     for text in ["", "[]", "{\"op\":", &"[".repeat(100_000)] {
         assert_eq!(Request::parse(text.as_bytes()).unwrap_err().code, ErrorCode::Invalid);

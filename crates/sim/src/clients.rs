@@ -77,7 +77,7 @@ fn can_be_passed_on(moved: &Move, network: &Network, gateway: &Process) -> bool 
     let reached = gateway.hosts.get(&network.base_chain(ledger)).map(|host| host.replica.app().destinations(ledger));
     [&moved.from, &moved.to].contains(&&moved.ledger)
         || network.combination_named(&moved.to).is_some_and(PartitionId::is_opened)
-        || reached.into_iter().flatten().any(|to| network.partition_name(to) == moved.to)
+        || reached.zip(network.combination_named(&moved.to)).is_some_and(|(reached, to)| reached.contains(&to))
 }
 
 impl Clients {

@@ -239,11 +239,6 @@ pub trait Application {
         0
     }
 
-    /// The sides that only undecided blocks have opened.
-    fn proposed_sides(&self) -> Vec<PartitionId> {
-        Vec::new()
-    }
-
     /// The admitted account or the operator that has this key, and so may follow the partition.
     fn party_of(&self, key: &Identity) -> Option<Party>;
 

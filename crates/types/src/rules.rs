@@ -9,6 +9,7 @@ mod budgets;
 mod charters;
 mod older;
 mod outages;
+mod partitions;
 mod pulls;
 mod recovery;
 mod revocations;

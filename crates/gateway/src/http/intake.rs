@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use chimera_ops::limits::{KEY_BYTES_MAX, OPERATION_BYTES_MAX};
-use chimera_ops::{ErrorCode, OpError, Operation, PoolNames, Request, Role, ledger_named};
+use chimera_ops::limits::KEY_BYTES_MAX;
+use chimera_ops::{OpError, Operation, PoolNames, Request, Role, ledger_named};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::api::Api;
@@ -124,8 +124,7 @@ impl<'a> Intake<'a> {
     }
 
     pub fn refuse_too_large(&mut self, line: u64) {
-        let message = format!("an operation takes at most {OPERATION_BYTES_MAX} bytes");
-        self.refuse(line, Class::Unparsed, None, OpError::new(ErrorCode::TooLarge, message));
+        self.refuse(line, Class::Unparsed, None, Request::too_large());
     }
 
     pub fn refuse(&mut self, line: u64, class: Class, key: Option<&str>, error: OpError) {

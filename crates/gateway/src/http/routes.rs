@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::limits::READ_BYTES_MAX;
 use chimera_ops::{ErrorCode, OpError, Outcome, Request};
 use futures_util::{StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -78,7 +78,7 @@ pub fn router(api: Arc<Api>) -> Router {
     (status = 503, description = "`partition_unavailable` or `behind`", body = Outcome, headers(("Retry-After" = u32))),
 ))]
 async fn operate(State(api): State<Arc<Api>>, caller: Caller, body: Body) -> Response {
-    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, OPERATION_BYTES_MAX, &caller.holder));
+    let body = tokio::time::timeout(BODY_WAIT_MAX, receive(body, READ_BYTES_MAX, &caller.holder));
     let body = match api.shared.drain.receive(body).await {
         Ok(body) => body,
         Err(stopping) => return Failure::from(stopping).into_response(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use bytes::Bytes;
 use chimera_admission::Door;
-use chimera_ops::limits::OPERATION_BYTES_MAX;
+use chimera_ops::limits::READ_BYTES_MAX;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -69,7 +69,7 @@ pub fn open(api: Arc<Api>, caller: Caller, input: Body, share_proofs: bool, is_l
         held: caller.holder.hold(0),
         session: Session::new(api, caller, renderer),
         is_live,
-        lines: Lines::new(OPERATION_BYTES_MAX),
+        lines: Lines::new(READ_BYTES_MAX),
         unparsed: Bytes::new(),
         unrendered: Default::default(),
         unsent: VecDeque::new(),

@@ -1,5 +1,6 @@
 //! On a base chain: shows other threads the sides that it has opened for this process's parties, and has a gateway follow them.
 
+use chimera_inventory::SidesSeen;
 use chimera_ops::Author;
 use chimera_types::PartitionId;
 
@@ -11,6 +12,7 @@ use crate::view::Context;
 pub(super) struct Herald {
     /// That of the sides when they were last shown, and the count of the ledgers that were known.
     version: Option<(u64, usize)>,
+    seen: SidesSeen,
     base: Base,
     /// In an opened partition: that it has been shown to know the account.
     is_introduced: bool,
@@ -40,6 +42,10 @@ impl Herald {
         if (self.version, self.base.is_left) == (version, is_left) {
             return;
         }
+        // A side that was unreadable needs another look.
+        let seen =
+            Some(std::mem::replace(&mut self.seen, app.sides_seen())).filter(|_| self.base.unreadable.is_empty());
+        let known_in = |party| app.known_since(&seen.clone().unwrap_or_default(), &party);
         (self.version, self.base) = (version, Base { is_left, ..Base::default() });
         let mut note = |known, partitions: Vec<PartitionId>| {
             for partition in partitions.into_iter().filter(|&partition| !shared.sides.has(ledger, known, partition)) {
@@ -54,9 +60,9 @@ impl Herald {
                 }
             }
         };
-        note(Known::Side, app.known_in(&Author::Operator(ledger)));
+        note(Known::Side, known_in(Author::Operator(ledger)));
         if let Some(account) = &shared.authority.account {
-            note(Known::Account, app.known_in(&Author::Account(account.clone())));
+            note(Known::Account, known_in(Author::Account(account.clone())));
         }
         shared.sides.note_base(ledger, self.base.clone());
     }

@@ -7,10 +7,10 @@ use chimera_types::{LedgerId, PartitionId};
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub struct Destinations(Mutex<BTreeMap<LedgerId, Vec<PartitionId>>>);
+pub struct Destinations(Mutex<BTreeMap<LedgerId, chimera_inventory::Destinations>>);
 
 impl Destinations {
-    pub fn publish(&self, ledger: LedgerId, partitions: Vec<PartitionId>) {
+    pub fn publish(&self, ledger: LedgerId, partitions: chimera_inventory::Destinations) {
         self.0.lock().insert(ledger, partitions);
     }
 

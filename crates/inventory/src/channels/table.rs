@@ -27,7 +27,9 @@ pub struct Channels {
     leaves: Tree<PartitionId, Leaf>,
     /// It is empty under older rules, and at a mirror.
     trie: Trie,
-    unacknowledged: Tree<PartitionId, ()>,
+    /// With the bytes of each one's outbox, and their sum.
+    unacknowledged: Tree<PartitionId, usize>,
+    outbox_bytes: usize,
     /// By [`Leaf::height`]. Those aren't in a snapshot, so replicas may differ on them.
     by_height: Tree<(Height, PartitionId), ()>,
     /// The set of the last block, and the height of its first.
@@ -104,14 +106,21 @@ impl Channels {
         all.filter(|(_, channel)| !channel.is_acknowledged())
     }
 
+    /// Of all outboxes together.
+    pub fn outbox_bytes(&self) -> usize {
+        let before: usize = self.touched.iter().filter_map(|peer| self.unacknowledged.get(peer)).sum();
+        self.outbox_bytes - before + self.touched().map(|(_, channel)| channel.outbox_bytes()).sum::<usize>()
+    }
+
     /// Takes note of the changed heads, and puts each in the trie if it gets a salt. `set` votes on the block.
     pub fn end_block(&mut self, set: SetId, height: Height, salt_for: impl Fn(PartitionId) -> Option<Hash>) {
         self.epoch = self.epoch.filter(|(last, _)| *last == set).or(Some((set, height)));
+        self.outbox_bytes = self.outbox_bytes();
         for peer in std::mem::take(&mut self.touched) {
             let channel = self.ends.get(&peer);
-            match channel.is_some_and(|channel| !channel.is_acknowledged()) {
-                true => self.unacknowledged.insert_mut(peer, ()),
-                false => _ = self.unacknowledged.remove_mut(&peer),
+            match channel.filter(|channel| !channel.is_acknowledged()) {
+                Some(channel) => self.unacknowledged.insert_mut(peer, channel.outbox_bytes()),
+                None => _ = self.unacknowledged.remove_mut(&peer),
             }
             let head = channel.map(|channel| channel.head);
             if head != self.leaves.get(&peer).map(|old| old.head) {

@@ -22,10 +22,10 @@ pub struct Holders {
     /// before a recovery.
     presumed: Arc<BTreeMap<Alias, u32>>,
     /// The opened partitions to which the operator has sent units. In the others, no unit stays free for long.
-    stocked: Arc<BTreeSet<Alias>>,
-    /// Those that this block has set.
+    stocked: Tree<Alias, ()>,
+    /// What this block has set of the words, and added to the stocked partitions.
     #[borsh(skip)]
-    changed: Arc<BTreeSet<Word>>,
+    changed: Arc<(BTreeSet<Word>, BTreeSet<Alias>)>,
 }
 
 /// What a block has changed.
@@ -57,17 +57,22 @@ impl Holders {
         self.presumed.iter().filter(move |(_, end)| pool < **end).map(|(&partition, _)| partition)
     }
 
+    pub fn presumes(&self, pool: u32, partition: Alias) -> bool {
+        self.presumed.get(&partition).is_some_and(|&end| pool < end)
+    }
+
     pub fn add(&mut self, pool: u32, partition: Alias) {
         self.edit((pool / u128::BITS, partition), |bits| bits | bit(pool));
     }
 
     pub fn is_stocked(&self, partition: Alias) -> bool {
-        self.stocked.contains(&partition)
+        self.stocked.contains_key(&partition)
     }
 
     pub fn note_stocked(&mut self, partition: Alias) {
         if partition.0.is_opened() && !self.is_stocked(partition) {
-            Arc::make_mut(&mut self.stocked).insert(partition);
+            self.stocked.insert_mut(partition, ());
+            Arc::make_mut(&mut self.changed).1.insert(partition);
         }
     }
 
@@ -90,11 +95,11 @@ impl Holders {
             0 => _ = self.words.remove_mut(&word),
             new => self.words.insert_mut(word, new),
         }
-        Arc::make_mut(&mut self.changed).insert(word);
+        Arc::make_mut(&mut self.changed).0.insert(word);
     }
 
     pub fn begin_block(&mut self) {
-        if !self.changed.is_empty() {
+        if *self.changed != Default::default() {
             self.changed = Arc::default();
         }
     }
@@ -102,12 +107,9 @@ impl Holders {
     /// `before` are those of the block's parent.
     pub fn news(&self, before: &Holders) -> HolderNews {
         HolderNews {
-            words: self.changed.iter().map(|word| (*word, self.words.get(word).copied().unwrap_or(0))).collect(),
+            words: self.changed.0.iter().map(|word| (*word, self.words.get(word).copied().unwrap_or(0))).collect(),
             presumed: (self.presumed != before.presumed).then(|| self.presumed.clone()),
-            stocked: match Arc::ptr_eq(&self.stocked, &before.stocked) {
-                true => Vec::new(),
-                false => self.stocked.difference(&before.stocked).copied().collect(),
-            },
+            stocked: self.changed.1.iter().copied().collect(),
         }
     }
 

@@ -34,6 +34,33 @@ pub struct Openings {
     /// The sides that this block has opened, and those that it has told of an account.
     #[borsh(skip)]
     fresh: Vec<(Option<String>, PartitionId)>,
+    #[borsh(skip)]
+    pub seen: SidesSeen,
+}
+
+/// What a replica has added to the sides, or to those that know an account, since it was started or restored. The newest comes first.
+///
+/// Whoever keeps a copy can later ask for what is new, and needn't go through thousands of sides at each opening.
+#[derive(Clone)]
+pub struct SidesSeen(rpds::ListSync<(Option<String>, PartitionId)>);
+
+impl Default for SidesSeen {
+    fn default() -> SidesSeen {
+        SidesSeen(rpds::List::new_sync())
+    }
+}
+
+impl SidesSeen {
+    fn note(&mut self, account: Option<&str>, side: PartitionId) {
+        self.0.push_front_mut((account.map(String::from), side));
+    }
+
+    /// The new sides, or those of an account, in order. It is `None` unless this state has grown out of the `earlier` one.
+    pub(crate) fn since(&self, earlier: &SidesSeen, account: Option<&str>) -> Option<Vec<PartitionId>> {
+        let (last, count) = (earlier.0.first()?, self.0.len().checked_sub(earlier.0.len())?);
+        let news = self.0.iter().take(count).filter(|(name, _)| name.as_deref() == account).map(|&(_, side)| side);
+        std::ptr::eq(self.0.iter().nth(count)?, last).then(|| BTreeSet::from_iter(news).into_iter().collect())
+    }
 }
 
 /// What one party is told: by a block, the changes, and by a snapshot, everything.
@@ -55,6 +82,7 @@ impl Openings {
         self.aliases.assign(ledger, side);
         self.sides.insert_mut(side, epoch);
         self.fresh.push((None, side));
+        self.seen.note(None, side);
     }
 
     /// Of sides and introductions together.
@@ -70,6 +98,7 @@ impl Openings {
         if !self.knows(side, account) {
             self.known.insert_mut((account.into(), side), ());
             self.fresh.push((Some(account.into()), side));
+            self.seen.note(Some(account), side);
             side.members().into_iter().for_each(|members| self.aliases.declare(account, &members));
         }
     }
@@ -123,8 +152,10 @@ impl Openings {
     pub fn mirror(&mut self, party: &Author, news: &SidesNews) {
         for &side in &news.sides {
             self.sides.insert_mut(side, 0);
+            self.seen.note(None, side);
             if let Author::Account(name) = party {
                 self.known.insert_mut((name.clone(), side), ());
+                self.seen.note(Some(name), side);
             }
         }
         self.aliases.mirror(party, &news.aliases);

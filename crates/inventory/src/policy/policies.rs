@@ -18,25 +18,30 @@ use rpds::HashTrieMapSync;
 use crate::pools::unit_set::LISTED_RUNS_MAX;
 use crate::pools::work::RUNS_PER_WORK;
 
-/// About what a pool's policy takes besides its runs, and what a full node of their trie does.
+/// What a pool's policy counts for besides its runs, and a full node of their trie. Blocks depend on both, so a policy counts as
+/// if no neighbour shared it.
 const POLICY_BYTES: u64 = 192;
 const NODE_BYTES: u64 = 600;
 /// Each level of the trie takes so many bits of a hash, from the lowest on.
 const LEVEL_BITS: u32 = 6;
 const LEVELS: u32 = 4;
+const PAGE_POOLS: u32 = 1 << LEVEL_BITS;
 
-/// Puts neighbouring pools in the same nodes. They mostly change together, and a block then copies few.
+/// The trie's last level. Pools with equal policies share one, as most nights of a room do.
+type Page = [Option<Arc<Policy>>; PAGE_POOLS as usize];
+
+/// Puts neighbouring pages in the same nodes. They mostly change together, and a block then copies few.
 #[derive(Default)]
 struct ByNeighbourhood(u32);
 
 impl Hasher for ByNeighbourhood {
     fn write(&mut self, bytes: &[u8]) {
-        self.0 = u32::from_ne_bytes(bytes.try_into().expect("a key is a pool's number"));
+        self.0 = u32::from_ne_bytes(bytes.try_into().expect("a key is a page's number"));
     }
 
     fn finish(&self) -> u64 {
-        let digits = (0..LEVELS).map(|level| (self.0 >> (level * LEVEL_BITS)) % (1 << LEVEL_BITS));
-        digits.fold(self.0 >> (LEVELS * LEVEL_BITS), |hash, digit| (hash << LEVEL_BITS) | digit).into()
+        let digits = (0..LEVELS - 1).map(|level| (self.0 >> (level * LEVEL_BITS)) % (1 << LEVEL_BITS));
+        digits.fold(self.0 >> ((LEVELS - 1) * LEVEL_BITS), |hash, digit| (hash << LEVEL_BITS) | digit).into()
     }
 }
 
@@ -50,7 +55,7 @@ pub struct Policy {
 /// One side's policies, by pool. Every block keeps a copy, so the copies share their nodes.
 #[derive(Clone, Default)]
 pub struct Policies {
-    by_pool: HashTrieMapSync<u32, Policy, BuildHasherDefault<ByNeighbourhood>>,
+    pages: HashTrieMapSync<u32, Page, BuildHasherDefault<ByNeighbourhood>>,
     pub bytes: u64,
     /// How many have a cap for each account.
     caps: usize,
@@ -126,13 +131,17 @@ pub fn rules_digest<'a>(
 impl Policies {
     #[inline]
     pub fn get(&self, pool: u32) -> Option<&Policy> {
-        if self.by_pool.is_empty() { None } else { self.by_pool.get(&pool) }
+        if self.pages.is_empty() {
+            return None;
+        }
+        self.pages.get(&(pool / PAGE_POOLS))?[(pool % PAGE_POOLS) as usize].as_deref()
     }
 
-    pub fn in_order(&self) -> Vec<(&u32, &Policy)> {
-        let mut all: Vec<_> = self.by_pool.iter().collect();
-        all.sort_unstable_by_key(|(pool, _)| **pool);
-        all
+    pub fn in_order(&self) -> impl Iterator<Item = (u32, &Policy)> {
+        BTreeMap::from_iter(self.pages.iter()).into_iter().flat_map(|(number, page)| {
+            let slots = (0..PAGE_POOLS).map(move |at| number * PAGE_POOLS + at).zip(page);
+            slots.filter_map(|(pool, policy)| Some((pool, policy.as_deref()?)))
+        })
     }
 
     pub fn get_or_default(&self, pool: u32) -> Policy {
@@ -149,11 +158,23 @@ impl Policies {
         self.shared += usize::from(policy.rules.shared);
         self.shared -= usize::from(self.get(pool).is_some_and(|old| old.rules.shared));
         Arc::make_mut(&mut self.changed).push(pool);
-        if policy == Policy::default() {
-            self.by_pool.remove_mut(&pool);
-        } else {
-            self.bytes += policy.bytes();
-            self.by_pool.insert_mut(pool, policy);
+        let policy = Some(policy).filter(|policy| *policy != Policy::default());
+        self.bytes += policy.as_ref().map_or(0, Policy::bytes);
+        self.put(pool, policy);
+    }
+
+    fn put(&mut self, pool: u32, policy: Option<Policy>) {
+        let (number, at) = (pool / PAGE_POOLS, (pool % PAGE_POOLS) as usize);
+        if !self.pages.contains_key(&number) {
+            self.pages.insert_mut(number, [const { None }; _]);
+        }
+        let page = self.pages.get_mut(&number).expect("it was just made");
+        page[at] = policy.map(|policy| {
+            let equal = page.iter().flatten().rfind(|other| ***other == policy);
+            equal.cloned().unwrap_or_else(|| Arc::new(policy))
+        });
+        if page.iter().all(Option::is_none) {
+            self.pages.remove_mut(&number);
         }
     }
 
@@ -194,14 +215,18 @@ impl Policies {
 /// As a list, in order of pool.
 impl BorshSerialize for Policies {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.in_order().serialize(writer)
+        (self.in_order().count() as u32).serialize(writer)?;
+        self.in_order().try_for_each(|entry| entry.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Policies {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Policies> {
         let mut policies = Policies::default();
-        Vec::deserialize_reader(reader)?.into_iter().for_each(|(pool, policy)| policies.set(pool, policy));
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (pool, policy) = BorshDeserialize::deserialize_reader(reader)?;
+            policies.set(pool, policy);
+        }
         policies.begin_block();
         Ok(policies)
     }
@@ -215,5 +240,46 @@ pub fn covering(units: Units) -> Units {
     match *units.runs() {
         [Run { first, .. }, .., Run { last, .. }] if units.runs().len() > CLOSED_RUNS_MAX => Run { first, last }.into(),
         _ => units,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn policy(kind: u64) -> Policy {
+        Policy {
+            rules: PoolRules { max_hold_ms: (kind > 0).then_some(kind), ..PoolRules::default() },
+            ..Policy::default()
+        }
+    }
+
+    #[test]
+    fn neighbours_with_equal_policies_share_one() {
+        let mut policies = Policies::default();
+        (0..10 * PAGE_POOLS).for_each(|pool| policies.set(pool, policy(1 + u64::from(pool % 2))));
+        let restored: Policies = borsh::from_slice(&borsh::to_vec(&policies).unwrap()).unwrap();
+        let copies = |all: &Policies| BTreeSet::from_iter(all.in_order().map(|(_, one)| std::ptr::from_ref(one))).len();
+        assert_eq!([copies(&policies), copies(&restored)], [20, 20]);
+    }
+
+    proptest! {
+        #[test]
+        fn it_is_a_map_whose_copies_stay_as_they_were(steps in prop::collection::vec((0..3u32, 0..70u32, 0..3u64), 0..200)) {
+            let (mut policies, mut model, mut copies) = (Policies::default(), BTreeMap::new(), Vec::new());
+            for (far, near, kind) in steps {
+                let pool = [0, 1 << 24, u32::MAX - 69][far as usize] + near;
+                policies.set(pool, policy(kind));
+                model.insert(pool, policy(kind));
+                model.retain(|_, own| *own != Policy::default());
+                prop_assert_eq!(policies.get(pool), model.get(&pool));
+                copies.push((policies.clone(), borsh::to_vec(&model).unwrap()));
+            }
+            for (copy, bytes) in copies {
+                prop_assert_eq!(borsh::to_vec(&copy).unwrap(), bytes);
+            }
+        }
     }
 }

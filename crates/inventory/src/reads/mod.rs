@@ -128,15 +128,6 @@ impl Inventory {
         all.map(|peer| self.resolve(peer)).filter(|peer| !peer.is_alias())
     }
 
-    /// Those of them whose channels aren't congested.
-    pub fn destinations(&self, ledger: LedgerId) -> Vec<PartitionId> {
-        let channels = self.side(ledger).into_iter().flat_map(|side| side.decided().summary.channels.iter());
-        channels
-            .filter(|(_, channel)| channel.is_open && !channel.is_beyond(1))
-            .map(|(&peer, _)| self.resolve(peer))
-            .collect()
-    }
-
     /// Whether a decided block has answered this key of the ledger's operator.
     pub fn has_operator_key(&self, ledger: LedgerId, key: Key) -> bool {
         let name = Name { account: Var(0), key };

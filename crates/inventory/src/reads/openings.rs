@@ -3,10 +3,24 @@
 use std::sync::Arc;
 
 use chimera_ops::{Author, Reason};
-use chimera_types::{Alias, Charter, Entry, LedgerId, Network, PartitionId, Secret};
+use chimera_types::{Alias, Charter, Entry, Epoch, LedgerId, Network, PartitionId, Secret};
 
+use crate::channels::table::Channels;
 use crate::inventory::Inventory;
-use crate::policy::openings::Openings;
+use crate::policy::aliases::Aliases;
+use crate::policy::openings::{Openings, SidesSeen};
+
+/// The partitions to which a ledger's decided state has a channel that is open and not congested. It shares that state's tables.
+pub struct Destinations(Option<(Channels, Aliases)>);
+
+impl Destinations {
+    pub fn contains(&self, partition: &PartitionId) -> bool {
+        let channel = self.0.as_ref().and_then(|(channels, aliases)| {
+            channels.get(partition).or_else(|| channels.get(&aliases.of(*partition).0))
+        });
+        channel.is_some_and(|channel| channel.is_open && !channel.is_beyond(1))
+    }
+}
 
 impl Inventory {
     pub(crate) fn openings(&self) -> &Openings {
@@ -15,8 +29,36 @@ impl Inventory {
 
     /// The opened partitions that this base chain has told of an account, or all of its operator's.
     pub fn known_in(&self, party: &Author) -> Vec<PartitionId> {
-        let is_own = party.operator().is_none_or(|ledger| ledger == self.sides[0].state.ledger);
-        if is_own { self.openings().all_for(party).sides } else { Vec::new() }
+        self.known_since(&SidesSeen::default(), party)
+    }
+
+    /// The same, but it may leave out those that were known when `seen` was [taken](Inventory::sides_seen).
+    pub fn known_since(&self, seen: &SidesSeen, party: &Author) -> Vec<PartitionId> {
+        let openings = self.openings();
+        match party {
+            Author::Account(name) => {
+                openings.seen.since(seen, Some(name)).unwrap_or_else(|| openings.sides_of(name).collect())
+            }
+            Author::Operator(ledger) if *ledger != self.sides[0].state.ledger => Vec::new(),
+            Author::Operator(_) => {
+                openings.seen.since(seen, None).unwrap_or_else(|| openings.sides.keys().copied().collect())
+            }
+        }
+    }
+
+    /// The operator's, each with the epoch in which it was opened.
+    pub fn sides_since(&self, seen: &SidesSeen) -> Vec<(PartitionId, Epoch)> {
+        let sides = self.known_since(seen, &Author::Operator(self.sides[0].state.ledger));
+        sides.into_iter().map(|side| (side, self.openings().sides[&side])).collect()
+    }
+
+    pub fn sides_seen(&self) -> SidesSeen {
+        self.openings().seen.clone()
+    }
+
+    pub fn destinations(&self, ledger: LedgerId) -> Destinations {
+        let summary = self.side(ledger).map(|side| &side.decided().summary);
+        Destinations(summary.map(|summary| (summary.channels.clone(), summary.openings.aliases.clone())))
     }
 
     /// It changes whenever [`Inventory::known_in`] does, for any party.

@@ -43,6 +43,22 @@ impl Side {
             .collect()
     }
 
+    /// Whether [`Side::holders`] has this partition. That list may be thousands long.
+    pub fn is_told_of(&self, peer: PartitionId, pool: u32) -> bool {
+        let (holders, was_disclosed) = (&self.summary.holders, !self.summary.v2.private_pools.contains(pool));
+        if !self.summary.rules.forms_a_star() {
+            return self.holders(pool).contains(&peer);
+        }
+        let mut names = [self.alias(peer), Alias(peer)].into_iter().filter(|name| self.resolve(name.0) == peer);
+        names.any(|name| holders.lists(pool, name) || (was_disclosed && holders.presumes(pool, name)))
+    }
+
+    /// Whether it has any.
+    pub fn has_holders(&self, pool: u32) -> bool {
+        (self.summary.rules.forms_a_star() && self.summary.holders.listed(pool).next().is_some())
+            || !self.holders(pool).is_empty()
+    }
+
     /// Whether an operator's operation may send that partition anything.
     pub fn may_concern(&self, body: &Body, peer: PartitionId) -> bool {
         let holds = |digest: &PoolDigest| match self.pools.find(digest) {
@@ -60,7 +76,7 @@ impl Side {
     }
 
     pub fn is_holder(&self, peer: PartitionId, pool: u32) -> bool {
-        self.summary.holders.lists(pool, self.alias(peer)) || self.holders(pool).contains(&peer)
+        self.summary.holders.lists(pool, self.alias(peer)) || self.is_told_of(peer, pool)
     }
 
     /// Like [`Side::send`], for units of `pool`.
@@ -91,13 +107,13 @@ impl Side {
         if self.summary.holders.lists(pool, self.alias(to)) {
             return;
         }
-        let told = self.holders(pool);
+        let (is_first, was_told) = (!self.has_holders(pool), self.is_told_of(to, pool));
         self.summary.holders.add(pool, self.alias(to));
         // Only an unshared pool's first holder gets a part of a cap. Any other must pull it, since a round holds up sales.
-        if told.is_empty() && !self.is_shared(pool) {
+        if is_first && !self.is_shared(pool) {
             self.restart_cap(pool);
         }
-        if !told.contains(&to) {
+        if !was_told {
             self.send_all(&[to], self.policy_items(pool));
             // A grant would be lost if it came before the round has opened there.
             if let Some(cap) = self.summary.v2.quotas.caps.get(&pool).filter(|cap| cap.is_open) {

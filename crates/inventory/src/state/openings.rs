@@ -10,17 +10,20 @@ use std::sync::Arc;
 
 use chimera_ops::Reason;
 use chimera_ops::limits::{ACCOUNT_OPENINGS_MAX, SIDES_MAX};
-use chimera_types::{Epoch, LedgerId, PartitionId};
+use chimera_types::{Epoch, LedgerId, PartitionId, Rules};
 
 use crate::channels::Item;
 use crate::policy::authority::Account;
 use crate::state::side::Side;
 
 /// Accounts leave this many sides to the operator, and so many before they were [shared out](Side::has_room_for).
-const OPERATOR_SIDES: usize = SIDES_MAX / 32;
-const OPERATOR_SIDES_BEFORE: usize = SIDES_MAX / 8;
-/// The last sides go only in even shares.
-const RATIONED_SIDES: usize = SIDES_MAX / 4;
+const OPERATOR_SIDES: usize = 128;
+const OPERATOR_SIDES_BEFORE: usize = 512;
+
+/// The most sides of a ledger, and the most that one account opens.
+fn limits(rules: Rules) -> (usize, usize) {
+    if rules.opens_more_sides() { (SIDES_MAX, ACCOUNT_OPENINGS_MAX) } else { (4_096, 2_048) }
+}
 
 /// Fails with the first reason that applies.
 pub fn first_refusal(refusals: impl IntoIterator<Item = (bool, Reason)>) -> Result<(), Reason> {
@@ -65,22 +68,23 @@ impl Side {
 
     /// Whether anybody else may open one more side.
     pub fn leaves_room_for_operator(&self) -> bool {
-        self.summary.openings.sides.size() < SIDES_MAX - OPERATOR_SIDES
+        self.summary.openings.sides.size() < limits(self.summary.rules).0 - OPERATOR_SIDES
     }
 
     /// No side closes, so what one account takes is lost to the others. Each may have two thirds of the unrationed sides that
     /// the others have left, or else an even share of all that are free. So even all accounts together leave some for the next.
     fn has_room_for(&self, account: Option<&str>) -> bool {
-        let openings = &self.summary.openings;
-        let free = SIDES_MAX.saturating_sub(openings.sides.size());
+        let (openings, (sides_max, own_max)) = (&self.summary.openings, limits(self.summary.rules));
+        let free = sides_max.saturating_sub(openings.sides.size());
         let Some(account) = account else { return free > 0 };
-        let own = openings.counts.get(account).copied().unwrap_or(0);
+        let own = openings.counts.get(account).map_or(0, |&count| count as usize);
         if !self.summary.rules.shares_out_openings() {
-            return free > OPERATOR_SIDES_BEFORE && own < ACCOUNT_OPENINGS_MAX;
+            return free > OPERATOR_SIDES_BEFORE && own < own_max;
         }
         let accounts = self.summary.authority.accounts.values().filter(|one| !one.identities.is_empty());
-        let (own, parties) = (own as usize, accounts.count() + 1);
-        self.leaves_room_for_operator() && (own < 2 * free.saturating_sub(RATIONED_SIDES) || own * parties < free)
+        // The last sides go only in even shares.
+        let (rationed, parties) = (sides_max - own_max / 2 * 3, accounts.count() + 1);
+        self.leaves_room_for_operator() && (own < 2 * free.saturating_sub(rationed) || own * parties < free)
     }
 
     /// Opens a side, unless it is open or can't be. That takes no consent, so callers [check](Side::check_opening) first,
@@ -181,14 +185,12 @@ impl Side {
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{
-        Card, GENESIS_FORMAT, Genesis, Ledger, Network, Rules, Secret, SetId, Validator, ValidatorSet,
-    };
+    use chimera_types::{Card, GENESIS_FORMAT, Genesis, Ledger, Network, Secret, SetId, Validator, ValidatorSet};
 
     use super::*;
     use crate::Config;
 
-    const LEDGERS: LedgerId = 15;
+    const LEDGERS: LedgerId = 17;
 
     /// The base chain of ledger 0, whose accounts have numbers for names.
     fn base_chain(rules: Rules, accounts: usize) -> Side {
@@ -232,12 +234,17 @@ mod tests {
     fn accounts_that_open_all_they_can_leave_some_for_each_other_for_later_ones_and_for_the_operator() {
         let mut side = base_chain(Rules::LATEST, 20);
         let taken = Vec::from_iter((0..20).map(|account| take_all(&mut side, account)));
-        assert!(taken[0] == SIDES_MAX / 2 && taken.iter().all(|&count| count >= 20), "{taken:?}");
+        assert!(taken[0] == 10_000 && taken.iter().all(|&count| count >= 20), "{taken:?}");
         for account in 20..30 {
             admit(&mut side, account);
             assert!(take_all(&mut side, account) >= 10);
         }
-        assert_eq!(side.check_opening(unopened(&side)[0], None), Ok(()));
+        let rest = unopened(&side);
+        for &next in &rest {
+            side.check_opening(next, None).iter().for_each(|()| side.open_side(next));
+        }
+        assert_eq!(side.check_opening(rest[0], None), Err(Reason::TooManyPartitions));
+        assert_eq!(side.summary.openings.sides.size(), 16_000);
     }
 
     #[test]
@@ -246,5 +253,7 @@ mod tests {
         assert_eq!([0, 1, 2].map(|account| take_all(&mut side, account)), [2_048, 1_536, 0]);
         side.upgrade(Rules::V5).unwrap();
         assert_eq!([0, 1, 2].map(|account| take_all(&mut side, account)), [103, 82, 66]);
+        side.upgrade(Rules::V6).unwrap();
+        assert_eq!(take_all(&mut side, 2), 7_422);
     }
 }

@@ -20,8 +20,8 @@ impl Side {
 
     /// The same for every pool that isn't private.
     pub fn pool_policy_items(&self) -> Vec<Item> {
-        let pools = self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool);
-        pools.filter(|&pool| !self.holders(pool).is_empty()).flat_map(|pool| self.policy_items(pool)).collect()
+        let pools = self.summary.v2.policies.in_order().map(|(pool, _)| pool);
+        pools.filter(|&pool| self.has_holders(pool)).flat_map(|pool| self.policy_items(pool)).collect()
     }
 
     pub fn replace_policy(&mut self, name: &str, Policy { closed, rules }: Policy) {

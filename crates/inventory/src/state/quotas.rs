@@ -32,7 +32,7 @@ impl Side {
 
     /// On the base chain, after a recovery: begins a new round here for every cap. Its other partitions must be told.
     pub fn restart_caps(&mut self) {
-        for pool in Vec::from_iter(self.summary.v2.policies.in_order().into_iter().map(|(&pool, _)| pool)) {
+        for pool in Vec::from_iter(self.summary.v2.policies.in_order().map(|(pool, _)| pool)) {
             self.restart_cap(pool);
         }
     }
@@ -169,7 +169,7 @@ impl Side {
                 }
                 let remainder = cap.remainder(&account).saturating_add(units.into());
                 let to = self.resolve(to);
-                let knows_pool = !self.summary.rules.forms_a_star() || self.holders(pool).contains(&to);
+                let knows_pool = !self.summary.rules.forms_a_star() || self.is_told_of(to, pool);
                 let knows_account = !to.is_opened() || self.summary.openings.knows(to, &account);
                 let can_grant = to == self.partition || (knows_pool && knows_account && self.may_grant_to(to));
                 let granted = if can_grant { remainder.clamp(0, u32::MAX.into()) } else { 0 };

@@ -20,7 +20,7 @@ const HANDOVER_BYTES: usize = 4 * size_of::<Hash>();
 impl Side {
     /// The parts that have no limit of their own. It is the same on every replica.
     pub fn bytes(&self) -> u64 {
-        let outboxes: usize = self.summary.channels.values().map(Channel::outbox_bytes).sum();
+        let outboxes = self.summary.channels.outbox_bytes();
         let sending: usize = self.sending.values().map(|open| open.bytes.len()).sum();
         let SideV2 { policies, orders, pulls, quotas, fences, .. } = &self.summary.v2;
         let trees = policies.bytes() + orders.bytes() + pulls.bytes() + quotas.bytes() + fences.bytes();

@@ -45,7 +45,7 @@ impl Side {
         let count = if self.summary.v2.policies.bytes() == 0 { 0 } else { self.pools.mark().count };
         let (end, mut items) = (count.min(next + STEP_POOLS), Vec::new());
         while next < end && items.len() < STEP_ITEMS {
-            if self.summary.v2.policies.get(next).is_some() && self.holders(next).contains(&newcomer) {
+            if self.summary.v2.policies.get(next).is_some() && self.is_told_of(newcomer, next) {
                 items.extend(self.policy_items(next));
             }
             next += 1;
