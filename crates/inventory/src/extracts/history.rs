@@ -93,7 +93,8 @@ pub struct Kept {
 
 #[derive(Default)]
 pub struct History {
-    pub blocks: BTreeMap<Hash, Kept>,
+    /// Boxed, since a node of the map has room for eleven, and an idle partition has few.
+    pub blocks: BTreeMap<Hash, Box<Kept>>,
     pub recent: Recent,
     recent_bytes_max: usize,
     claim: Claim,
@@ -137,7 +138,8 @@ impl History {
     pub fn keep(&mut self, block: Hash, Making { source, made }: Making, receipts: Option<Arc<Receipts>>) {
         self.recent.on_block(source.time_ms);
         let crown = Crown::of(&made.tree);
-        self.blocks.entry(block).or_insert(Kept { source, made: Some(made), crown, set_aside: None, receipts });
+        let kept = Kept { source, made: Some(made), crown, set_aside: None, receipts };
+        self.blocks.entry(block).or_insert_with(|| kept.into());
     }
 
     pub fn discard(&mut self, block: &Hash) {
@@ -146,7 +148,9 @@ impl History {
 
     /// The block has left the tree. Unless it was `committed`, its records have gone with it.
     pub fn retire(&mut self, block: Hash, committed: bool) {
-        let Some(Kept { source, made, set_aside, receipts, .. }) = self.blocks.get_mut(&block) else { return };
+        let Some(Kept { source, made, set_aside, receipts, .. }) = self.blocks.get_mut(&block).map(Box::as_mut) else {
+            return;
+        };
         made.take_if(|_| committed || source.book.is_none());
         set_aside.take_if(|_| committed);
         source.book.iter_mut().for_each(|book| book.replaced.clear());

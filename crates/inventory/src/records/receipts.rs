@@ -55,6 +55,16 @@ impl Pages {
         self.pages.get(page as usize)?.get(start as usize..end as usize)
     }
 
+    /// Room is made by a block's size, and most of a small block is imports and signatures. An idle partition keeps these.
+    fn trim(&mut self) {
+        if let [only] = &mut self.pages[..]
+            && only.len() < only.capacity() / 2
+        {
+            // The allocator would shrink it in place.
+            (*only, self.ends) = (only.clone(), self.ends.clone());
+        }
+    }
+
     /// Appends the hashes that are lacking.
     fn hash(&self, hashes: &mut Vec<Hash>) {
         merkle::leaves((hashes.len()..self.len()).map_while(|index| self.get(index)), hashes);
@@ -101,7 +111,8 @@ impl Placed {
 
 impl Receipts {
     pub(crate) fn new(partition: PartitionId, block: Hash, tree: Option<Tree>, leaves: Leaves) -> Receipts {
-        let Leaves { leaves, entries, .. } = leaves;
+        let Leaves { mut leaves, entries, .. } = leaves;
+        leaves.trim();
         let entries =
             entries.into_iter().map(|placed| (placed.first.0 as usize, placed)).map(|(at, placed)| (placed, at));
         let tree = tree.map_or_else(OnceLock::new, OnceLock::from);

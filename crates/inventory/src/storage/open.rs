@@ -5,6 +5,8 @@ use super::{Blob, CHUNK_ITEMS, Chunk, GROUP_ITEMS, GROUPS_AT, PREFIX_BYTES, WORD
 const GROUPS: usize = CHUNK_ITEMS as usize / GROUP_ITEMS;
 const FIRST_GROUP_AT: usize = GROUPS_AT + WORD_BYTES * (GROUPS + 1);
 const TABLE_BYTES: usize = WORD_BYTES * (GROUP_ITEMS + 1);
+/// Most chunks of an opened partition never hold more, and would otherwise double their table's room for the first item.
+const FIRST_ITEMS_BYTES: usize = 384;
 
 #[derive(Default)]
 pub struct OpenChunk {
@@ -43,6 +45,9 @@ impl OpenChunk {
     #[inline]
     pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
         if self.count.is_multiple_of(GROUP_ITEMS) {
+            if self.bytes.is_empty() {
+                self.bytes.reserve_exact(FIRST_GROUP_AT + TABLE_BYTES + FIRST_ITEMS_BYTES);
+            }
             let group = self.bytes.len().max(FIRST_GROUP_AT);
             self.bytes.resize(group, 0);
             self.mark_end(GROUPS_AT, self.count / GROUP_ITEMS);

@@ -220,7 +220,7 @@ impl Inventory {
     }
 
     pub(crate) fn make_extract(&self, block: &Hash, keys: &[Identity]) -> Option<Bytes> {
-        let kept @ Kept { source, made, crown, receipts, .. } = self.history.blocks.get(block)?;
+        let kept @ Kept { source, made, crown, receipts, .. } = &**self.history.blocks.get(block)?;
         self.history.recent.on_extract(source.time_ms);
         let (own, ledgers) = (self.own_records(block, kept), self.network.ledgers_of(self.partition));
         let positions = self.shown_positions(source, keys);
