@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Alias, LedgerId, PartitionId, Rules};
 
 use crate::limits::*;
-use crate::wire::PoolDigest;
+use crate::wire::{Bundle, PoolDigest};
 use crate::{Form, Reason, Site, Units};
 
 /// Goes with a booking, and is no part of its digest. So one key can be sent with other advice, or with none.
@@ -23,6 +23,18 @@ pub struct Advice {
     /// Why it may not pull. The bundle encodes this too, and only with `held`.
     #[borsh(skip)]
     pub grounds: Option<Grounds>,
+    /// For each leg, how many of its first options no pull can serve. While it may pull, the booking is put off in place of
+    /// passing over another whose units may be elsewhere. If this is empty, any option will do. The bundle encodes it.
+    #[borsh(skip)]
+    pub ruled_out: Vec<u8>,
+}
+
+impl Advice {
+    /// For a booking of which nothing is known yet.
+    pub fn first(bundle: &Bundle) -> Advice {
+        let legs = if bundle.has_alternatives() { bundle.legs().count() } else { 0 };
+        Advice { may_pull: true, ruled_out: vec![0; legs], ..Advice::default() }
+    }
 }
 
 /// A gateway pulls for no option that breaks a rule, so its word that no pull can help says nothing of that option's units.

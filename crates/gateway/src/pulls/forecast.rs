@@ -2,7 +2,8 @@
 //!
 //! A booking that no units would help is sent at once with the counts. Its block checks that, and otherwise puts it off.
 
-use chimera_inventory::{Holdings, Plan, Supply, plan, pooled};
+use chimera_inventory::{Headrooms, Holdings, Plan, Supply, plan, pooled};
+use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Reason, Units};
 use chimera_types::PartitionId;
 
@@ -33,21 +34,13 @@ impl PullTask {
             self.bundle().advice.iter_mut().for_each(|advice| advice.held = Some(held_elsewhere(&counted)));
             return None;
         }
-        let capped = app.names_capped_pool(self.bundle()).then(|| {
-            app.capped_pools_among(&pooled(own, pullable), self.bundle(), &limiting).or_else(|| {
-                let all = [pullable, &self.recallable(context)].concat();
-                app.capped_pools_among(&pooled(own, &all), self.bundle(), &limiting)
-            })
-        });
-        let capped = capped.flatten().unwrap_or_default();
-        if capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool)))) {
-            self.ask_for_quota((capped, &limiting), Step::Forecast, peers, context);
+        if self.counts_first((own, pullable), (&counted, &limiting), peers, context) {
             return None;
         }
         let within = (!limiting.is_empty()).then(|| plan(self.bundle(), (own, &limiting), pullable, attempt));
         if within == Some(Err(Reason::SoldOut)) && !app.headrooms(account, self.bundle(), &counted).is_empty() {
             counted.retain(|pool, _| limiting.caps.contains_key(pool));
-            self.bundle().advice.get_or_insert_default().held = Some(held_elsewhere(&counted));
+            self.advice().held = Some(held_elsewhere(&counted));
             // If it has to wait, it counts again.
             (self.pulling().holdings, self.pulling().forecast) = (counted, Some(Holdings::new()));
             self.refuse_unless_in_doubt(own.to_vec(), pullable, context);
@@ -60,6 +53,29 @@ impl PullTask {
             return None;
         }
         Some(within.and_then(Result::ok).unwrap_or(planned))
+    }
+
+    /// Lays out a count if the booking would pull or recall a capped pool that isn't `counted` yet, and returns that.
+    pub(super) fn counts_first(
+        &mut self,
+        (own, pullable): (&[Option<Units>], &[(PartitionId, Supply)]),
+        (counted, limiting): (&Holdings, &Headrooms<PoolDigest>),
+        peers: Peers,
+        context: &Context,
+    ) -> bool {
+        let app = context.replica.app();
+        let capped = app.names_capped_pool(self.bundle()).then(|| {
+            app.capped_pools_among(&pooled(own, pullable), self.bundle(), limiting).or_else(|| {
+                let all = [pullable, &self.recallable(context)].concat();
+                app.capped_pools_among(&pooled(own, &all), self.bundle(), limiting)
+            })
+        });
+        let capped = capped.flatten().unwrap_or_default();
+        let is_due = capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool))));
+        if is_due {
+            self.ask_for_quota((capped, limiting), Step::Forecast, peers, context);
+        }
+        is_due
     }
 
     pub(super) fn note_forecast(&mut self) {

@@ -12,6 +12,7 @@ mod first_use;
 mod forecast;
 mod gains;
 mod introducing;
+mod order;
 mod promises;
 mod quick;
 mod quota;

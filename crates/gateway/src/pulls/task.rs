@@ -328,7 +328,7 @@ impl PullTask {
     /// Has the booking sent, once no step is left.
     pub(super) fn advise(&mut self, may_pull: bool) {
         let seniority = Some(self.pulling().seniority);
-        let advice = self.bundle().advice.get_or_insert_default();
+        let advice = self.advice();
         (advice.may_pull, advice.seniority, advice.grounds) = (may_pull, seniority, None);
         advice.held.get_or_insert_default();
     }

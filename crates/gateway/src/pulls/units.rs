@@ -8,7 +8,7 @@
 //! so the ledger's validators look at that in its place.
 
 use chimera_inventory::{Headrooms, Listing, Plan, Sight, Supply, first_available, plan, short_leg};
-use chimera_ops::wire::PoolRef;
+use chimera_ops::wire::{PoolDigest, PoolRef};
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
 
@@ -19,6 +19,16 @@ use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step, holders};
 use crate::shared::{Closure, Looks};
 use crate::view::Context;
+
+/// All that might have served a booking, and can't.
+pub(super) struct Lack {
+    own: Vec<Option<Units>>,
+    possible: Vec<(PartitionId, Supply)>,
+    /// The partitions that seem closed, and that validators have looked at in its place.
+    surveyed: Vec<PartitionId>,
+    /// The search was cut short, but there is nowhere to pull from.
+    is_left_to_block: bool,
+}
 
 fn sources_of<'a>(ledger: LedgerId, all: impl IntoIterator<Item = &'a (PartitionId, LedgerId)>) -> Vec<PartitionId> {
     all.into_iter().filter(|(_, own)| *own == ledger).map(|&(source, _)| source).collect()
@@ -62,7 +72,7 @@ impl PullTask {
     }
 
     /// At home: has the base chains tell of the booking's shared pools that it lacks, if any is `needed`, and returns that.
-    fn fetch_policies(&mut self, needed: impl Fn(&Listing) -> bool, context: &mut Context) -> bool {
+    pub(super) fn fetch_policies(&mut self, needed: impl Fn(&Listing) -> bool, context: &mut Context) -> bool {
         let mut steps = Vec::new();
         for &ledger in context.ledgers().iter() {
             let lacking = context.replica.app().lacking_pools(self.bundle(), ledger);
@@ -147,6 +157,9 @@ impl PullTask {
         }
         let own = context.replica.app().own_supply(account, self.bundle());
         let (attempt, pullable) = (self.pulling().rounds - 1, Vec::from_iter(std::mem::take(&mut self.round.pullable)));
+        if !self.rule_out_earlier_options(&own, &pullable, peers, context) {
+            return;
+        }
         let headrooms = self.headrooms(context);
         // A sibling's free units may be those that its own bookings have just pulled.
         let is_base = |(source, _): &&(PartitionId, Supply)| context.network.ledgers_of(*source).len() == 1;
@@ -154,7 +167,8 @@ impl PullTask {
         let tries_bases = !(self.pulling().is_rebuffed || bases.is_empty() || self.has_rival_legs);
         let (home, bundle) = (self.home, &*self.bundle());
         let from_bases = || {
-            let spare = first_available(bundle, &promises.spare(home, &bundle.pools, own.clone()), &pullable, attempt);
+            let first = first_available(bundle, (&own, &headrooms), &pullable);
+            let spare = promises.spare(home, &bundle.pools, first);
             plan(bundle, (&spare, &headrooms), &bases, attempt).ok()
         };
         let planned = plan(bundle, (&own, &headrooms), &pullable, attempt);
@@ -184,13 +198,35 @@ impl PullTask {
 
     pub(super) fn refuse_unless_in_doubt(
         &mut self,
-        mut own: Vec<Option<Units>>,
+        own: Vec<Option<Units>>,
         pullable: &[(PartitionId, Supply)],
         context: &mut Context,
     ) {
+        let headrooms = self.headrooms(context);
+        let Some(Lack { own, possible, surveyed, is_left_to_block }) = self.prove_lack((own, &headrooms), pullable, context)
+        else {
+            return;
+        };
+        self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).chain(surveyed).collect();
+        let is_capped = !(is_left_to_block || headrooms.is_empty())
+            && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != Err(Reason::SoldOut);
+        let (app, account) = (context.replica.app(), &self.write.account(context));
+        let short_leg = if is_left_to_block || is_capped { None } else { short_leg(self.bundle(), &own, &possible) };
+        let grounds = Some(Grounds { short_leg, ..app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)) });
+        self.advise(false);
+        self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
+    }
+
+    /// At home: shows that no units serve the options that `own` doesn't bar, or else lays out what may remove the doubt.
+    pub(super) fn prove_lack(
+        &mut self,
+        (mut own, headrooms): (Vec<Option<Units>>, &Headrooms<PoolDigest>),
+        pullable: &[(PartitionId, Supply)],
+        context: &mut Context,
+    ) -> Option<Lack> {
         // Its block would blame the first pool that it doesn't know.
         if self.fetch_policies(|_| true, context) {
-            return;
+            return None;
         }
         context.ledgers().iter().for_each(|&ledger| self.look(ledger, false, context));
         let (app, home, free) = (context.replica.app(), self.home, own.clone());
@@ -219,8 +255,7 @@ impl PullTask {
         }
         of_silent.into_iter().chain(moving.iter().map(|&(at, _)| at)).for_each(|at| unseen[at] = Units::every());
         let possible = Vec::from_iter(std::mem::take(&mut self.round.possible).into_iter().chain([(home, unseen)]));
-        let headrooms = self.headrooms(context);
-        let verdict = plan(self.bundle(), (&own, &headrooms), &possible, 0);
+        let verdict = plan(self.bundle(), (&own, headrooms), &possible, 0);
 
         let mut behind = self.unasked(context);
         for &ledger in context.ledgers().iter() {
@@ -231,18 +266,9 @@ impl PullTask {
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         // With nowhere to pull from, the block's own search has the last word.
         let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();
-        let recalls = self.plan_recalls(&silent, (&free, &headrooms), pullable, context);
+        let recalls = self.plan_recalls(&silent, (&free, headrooms), pullable, context);
         if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() && recalls.is_none() {
-            self.pulling().closed = self.round.closed.iter().map(|&(source, _)| source).chain(surveyed).collect();
-            let is_capped = !(is_left_to_block || headrooms.is_empty())
-                && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != verdict;
-            let account = &self.write.account(context);
-            let short_leg =
-                if is_left_to_block || is_capped { None } else { short_leg(self.bundle(), &own, &possible) };
-            let grounds =
-                Some(Grounds { short_leg, ..app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)) });
-            self.advise(false);
-            return self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
+            return Some(Lack { own, possible, surveyed, is_left_to_block });
         }
         let unsettled = std::mem::take(&mut self.round.unsettled);
         let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));
@@ -254,7 +280,8 @@ impl PullTask {
         }
         // Only a block can tell whether an operator's key has an answer already. If it has none, the write is put off.
         if self.write.operator.is_some() && self.write.put_off.is_none() && self.pulling().rounds > 1 {
-            return self.advise(true);
+            self.advise(true);
+            return None;
         }
         self.next_round(Step::SeekUnits);
         recalls.into_iter().for_each(|recalls| self.recall(recalls, context));
@@ -267,6 +294,7 @@ impl PullTask {
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
         self.steps.extend(waits);
+        None
     }
 
     /// Whether a source may have units of the pool at this position. Validators survey a pool only in its own holders.

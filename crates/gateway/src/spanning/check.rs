@@ -110,7 +110,7 @@ fn digests(bundle: &Bundle) -> impl Iterator<Item = &PoolDigest> {
 async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -> Answered<Findings> {
     let (shared, since) = (span.shared(), Instant::now());
     let deadline = span.deadline.min((since + PART_WAIT_MAX).into());
-    let mut findings = look(span, site, group.clone()).await?;
+    let mut findings = look(span, site, group.clone(), since).await?;
     if findings.bars().is_empty() && !shared.sides.strangers(findings.home).is_empty() {
         findings.allows_partners = timeout_at(deadline, allows_partners(span, site)).await.ok();
     }
@@ -127,7 +127,7 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
         shared.node().inspect(|node| _ = node.send(findings.base, ()));
         let again = async {
             sleep(LOOK_GAP).await;
-            look(span, site, group.clone()).await
+            look(span, site, group.clone(), since).await
         };
         let Ok(Ok(later)) = timeout_at(deadline, again).await else { return Ok(findings) };
         findings = Findings { allows_partners: findings.allows_partners, ..later };
@@ -148,11 +148,15 @@ async fn allows_partners(span: &Span, (ledger, home): (LedgerId, PartitionId)) -
     }
 }
 
-async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group) -> Answered<Findings> {
+async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group, since: Instant) -> Answered<Findings> {
     let (shared, base) = (span.shared(), span.network.base_chain(ledger));
     let (options, pools) = (Arc::<[_]>::from(group.options), Arc::new(group.pools));
     let site = |partition| Site { ledger, partition, home };
-    let stock = site(base).stock(span, &pools, Duration::MAX).await?;
+    let mut stock = site(base).stock(span, &pools, Duration::MAX).await?;
+    // The gateway's own word may be older than an admission, so as for a booking a quorum must confirm it.
+    stock.leave_out(|suspect, closure| {
+        span.consistency() == Consistency::Local || shared.exclusions.inquire(((suspect, ledger), closure), since, base)
+    });
 
     let (judged, now_ms) = (options.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     let now_ms = shared.clocks.now_ms(ledger).unwrap_or(now_ms);

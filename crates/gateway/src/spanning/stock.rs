@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::span::{Answered, Span};
 use crate::queries::Subject;
+use crate::shared::Closure;
 use crate::view::ReadView;
 
 pub type Pools = BTreeMap<PoolDigest, String>;
@@ -36,6 +37,8 @@ pub struct Stock {
     pub sources: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// On a base chain: the holders of each capped pool that have been told of the account.
     pub capped_in: BTreeMap<PoolDigest, Vec<PartitionId>>,
+    /// On a base chain: those of both that have turned the gateway away. They may have admitted the account again since.
+    pub suspects: BTreeSet<PartitionId>,
     /// What has left each pool, or under `None` any of them, and may not have been seen to arrive.
     pub transits: BTreeMap<Option<PoolDigest>, Vec<Transit>>,
     /// How many transfers it has taken in, by their source.
@@ -58,6 +61,18 @@ impl Stock {
             !pool.is_stale || base.policies.get(digest).inspect(|policy| pool.put_under(policy)).is_some()
         });
         self
+    }
+
+    /// Leaves out the suspects that are closed. Those that open at first use stay sources, since their units can be recalled.
+    pub fn leave_out(&mut self, is_closed: impl Fn(PartitionId, Closure) -> bool) {
+        for &suspect in &self.suspects {
+            let lists = [(&mut self.capped_in, Closure::InEffect), (&mut self.sources, Closure::Confirmed)];
+            for (holders, closure) in lists.into_iter().take(if suspect.is_opened() { 1 } else { 2 }) {
+                if holders.values().any(|all| all.contains(&suspect)) && is_closed(suspect, closure) {
+                    holders.values_mut().for_each(|all| all.retain(|&holder| holder != suspect));
+                }
+            }
+        }
     }
 }
 
@@ -102,8 +117,7 @@ impl Site {
         let (mut holders, mut sources, mut capped_in) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         let (account, mut placed) = (view.shared.authority.account.as_deref().unwrap_or_default(), BTreeSet::new());
         let knows_account = |&holder: &PartitionId| {
-            (!holder.is_opened() || (view.network.knows(holder) && app.has_introduced(account, holder)))
-                && !view.shared.health.is_turned_away_from(holder)
+            !holder.is_opened() || (view.network.knows(holder) && app.has_introduced(account, holder))
         };
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
@@ -114,12 +128,11 @@ impl Site {
                 .extend(rules.max_per_account.map(|_| (*digest, all.iter().copied().filter(knows_account).collect())));
             sources.extend(rules.shared.then_some((*digest, all)));
         }
+        let suspects = BTreeSet::from_iter(holders.iter().copied().filter(|&one| view.shared.health.is_turned_away_from(one)));
         holders.retain(|&holder| match holder.is_opened() {
             true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
-            false => !view.shared.health.is_turned_away_from(holder),
+            false => !suspects.contains(&holder),
         });
-        let is_source = |one: &PartitionId| holders.contains(one) || one.is_opened();
-        sources.values_mut().for_each(|all| all.retain(is_source));
         let departures = pools.keys().map(|pool| (Some(*pool), app.departures(ledger, pool).collect()));
         let transits = departures.chain([(None, app.acknowledged(ledger).collect())]).collect();
         let received =
@@ -133,6 +146,7 @@ impl Site {
             placed,
             sources,
             capped_in,
+            suspects,
             transits,
             received,
             standing,

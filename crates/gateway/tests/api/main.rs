@@ -11,6 +11,7 @@ mod lagging;
 mod long_outages;
 mod memory;
 mod operations;
+mod options;
 mod outages;
 mod pulls;
 mod reading;

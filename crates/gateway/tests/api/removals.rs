@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::admissions::{admit, settled};
 use crate::cluster::*;
+use crate::pulls::with_rooms_at_home;
 
 /// The account has booked a trip, and has a gateway with no other key.
 fn with_agency() -> Cluster {
@@ -75,6 +76,53 @@ fn a_removed_accounts_booking_that_needs_a_pull_is_unauthorized() {
     admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
     let legs = json!([with(suite, json!({"count": 1})), {"ledger": "rail", "pools": ["seat"], "count": 1}]);
     await_error(&cluster, ACCOUNT, &json!({"op": "book", "key": "pulled", "legs": legs}), "unauthorized");
+}
+
+#[test]
+fn a_check_just_after_a_readmission_counts_the_units_and_the_bookings_there() {
+    let cluster = with_agency();
+    let suite = json!({"ledger": "hotel", "pools": ["suite"]});
+    cluster.commit(HOTEL, &with(json!({"op": "stock", "key": "s", "units": "0", "partition": SHARED}), suite.clone()));
+    cluster.commit(HOTEL, &with(json!({"op": "set_rules", "key": "r", "rules": {"shared": true}}), suite.clone()));
+    let room = json!({"ledger": "hotel", "pools": ["room"]});
+    cluster.commit(HOTEL, &with(json!({"op": "stock", "key": "t", "units": "10", "partition": "hotel"}), room.clone()));
+    cluster.commit(HOTEL, &with(json!({"op": "set_rules", "key": "c", "rules": {"max_per_account": 1}}), room.clone()));
+    let reason = |option: &Value| {
+        let check = json!({"op": "check", "options": [with(option.clone(), json!({"count": 1}))]});
+        let outcome = cluster.post("agency", ACCOUNT, &check);
+        if outcome.error.is_some() { "busy".into() } else { or_null(&outcome, "/options/0/reason") }
+    };
+    for (turn, (option, right)) in [(&suite, Value::Null), (&room, "max_per_account".into())].into_iter().enumerate() {
+        admit(&cluster, (RAIL, "rail"), &format!("out {turn}"), "market", &[]);
+        assert_shut_out(&cluster);
+        eventually("the partition is closed", || reason(&suite) == "sold_out");
+        admit(&cluster, (RAIL, "rail"), &format!("in {turn}"), "market", &["market"]);
+        let first = reason(option);
+        assert!(first == right || first == "busy", "{first}");
+        eventually("it is sure", || reason(option) == right);
+    }
+}
+
+#[test]
+fn a_pulled_unit_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
+    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    cluster.start_gateway("agency", |config| config.operator_keys.clear());
+    cluster.await_ready("agency");
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    cluster.commit(ACCOUNT, &json!({"op": "cancel", "key": "c", "partition": SHARED, "booking": "trip"}));
+    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
+    await_error(&cluster, ACCOUNT, &bundle("later"), "unauthorized");
+    // The move is executed long before it is decided, and so before the unit can arrive.
+    cluster.set_round_trip_to_r(400.0);
+    let is_far = || {
+        let began = Instant::now();
+        cluster.post("gateway", RAIL, &json!({"op": "read_pool", "partition": "rail", "ledger": "rail", "pool": "seat"}));
+        began.elapsed().as_millis() >= 400
+    };
+    eventually("rail is far", is_far);
+    let home = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": SHARED, "to": "hotel"});
+    cluster.post("gateway", HOTEL, &with(home, json!({"wait_ms": 50})));
+    assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone("stay")), "committed");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What becomes of a booking whose first choice passes a cap, or whose units a cap would make it pull in vain.
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::Bundle;
+use chimera_ops::wire::{Bundle, Choice};
 use chimera_ops::{Held, Reason};
 use chimera_types::LedgerId;
 
@@ -9,6 +9,7 @@ use crate::joint::headroom::{
     Headrooms, has_choice_under_caps, ledger_beyond, leg_beyond, rooms_without, units_by_pool,
 };
 use crate::joint::options::{Offer, offers};
+use crate::joint::trial::option_of;
 use crate::joint::{Market, Permissions, Refusal};
 use crate::pools::change::UNKNOWN_POOL;
 use crate::records::format::Answer;
@@ -81,6 +82,37 @@ impl Market<'_> {
             && self.may_name_shared_pool(bundle, numbers)
             && self.refusal_with_any_units(permissions, (bundle, numbers), replaced).is_none();
         Err(if has_hope { (Reason::MaxPerAccount, None) } else { refusal })
+    }
+
+    /// Puts off a booking whose `holds` pass over an option that a pull may serve, and that its gateway hasn't ruled out. One
+    /// that has passed over a cap has its gateway count first.
+    #[inline]
+    pub fn keep_order(
+        &self,
+        (bundle, numbers): (&Bundle, &[u32]),
+        headrooms: &Headrooms<u32>,
+        holds: &[Held<Var>],
+    ) -> Result<(), Refusal> {
+        let Some(advice) = bundle.advice.as_ref().filter(|advice| advice.may_pull) else { return Ok(()) };
+        let may_be_pulled = |offer: Offer| {
+            let Choice { ledger, want, .. } = offer.choice;
+            let is_barred = |&pool: &u32| {
+                (pool != UNKNOWN_POOL && self.pools(*ledger).get(pool).is_retired())
+                    || headrooms.caps.get(&(*ledger, pool)).is_some_and(|&room| room < want.count())
+            };
+            (self.has_shared_pool(offer) || self.lacks_pool(offer))
+                && !offer.numbers.iter().any(is_barred)
+                && self.broken_rule(bundle, offer).is_none()
+        };
+        let mut legs = advice.ruled_out.iter().zip(holds.chunk_by(|one, other| one.leg == other.leg));
+        let passes_over = legs.any(|(&ruled_out, holds)| {
+            let earlier = offers(bundle, numbers).take(option_of(holds, bundle, numbers).unwrap_or(0));
+            earlier.filter(|offer| offer.choice.leg == holds[0].leg).skip(ruled_out.into()).any(may_be_pulled)
+        });
+        match passes_over {
+            true => Err((if headrooms.is_empty() { Reason::SoldOut } else { Reason::MaxPerAccount }, None)),
+            false => Ok(()),
+        }
     }
 
     /// Whether a leg for which no option is on sale has one that may be, once the base chain has told of its pools.

@@ -325,7 +325,8 @@ impl Market<'_> {
                 let taken = market
                     .take_allowed(bundle, numbers, headrooms, answer)
                     .map_err(|(reason, leg)| (reason, Some(leg)));
-                let allowed = taken.and_then(|()| market.check_limits(permissions, counted, &answer.holds));
+                let first = taken.and_then(|()| market.keep_order((bundle, numbers), headrooms, &answer.holds));
+                let allowed = first.and_then(|()| market.check_limits(permissions, counted, &answer.holds));
                 let drawn = allowed.and_then(|()| market.draw_on_quotas(permissions, bundle, released, &answer.holds));
                 drawn.inspect_err(|_| market.undo_to(before))
             },
@@ -351,6 +352,7 @@ impl Market<'_> {
             let chosen = market.take_allowed(bundle, numbers, headrooms, answer);
             market.undo_to(before);
             chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
+            market.keep_order((bundle, numbers), headrooms, &answer.holds)?;
             let added = only_in([&answer.holds[..]], [old.holds()]);
             market.check_limits(permissions, &[], &added)?;
             market.draw_on_quotas(permissions, bundle, &[], &added).map(|()| added)

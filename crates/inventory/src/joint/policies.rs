@@ -23,7 +23,7 @@ impl Market<'_> {
         self.sides[self.slot(ledger)].state.summary.v2.policies.get(pool)
     }
 
-    fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
+    pub(super) fn broken_rule(&self, bundle: &Bundle, Offer { choice, numbers }: Offer) -> Option<Reason> {
         let position = bundle.choices.element_offset(choice).expect("it is one of the bundle's options");
         self.sides[self.slot(choice.ledger)].state.broken_rule(bundle, (position, numbers), self.book.summary.time_ms)
     }

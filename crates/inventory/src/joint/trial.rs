@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use chimera_ops::Units;
+use chimera_ops::codec::Var;
+use chimera_ops::{Held, Units};
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
 use chimera_types::LedgerId;
 
@@ -71,14 +72,18 @@ pub fn choose(
     };
     taken?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {
-        let gives = offers(bundle, &numbers).position(|offer| {
-            offer.choice.leg == holds[0].leg
-                && offer.numbers.iter().copied().eq(holds.iter().map(|held| held.pool.0 as u32))
-                && holds.iter().all(|held| meets(&offer.choice.want, &held.units, &holds[0].units))
-        });
-        (gives.expect("a leg's holds are those of one of its options"), holds[0].units.clone())
+        (option_of(holds, bundle, &numbers).expect("a leg's holds are those of one of its options"), holds[0].units.clone())
     });
     Ok(chosen.collect())
+}
+
+/// The position among the bundle's choices of the first option that gives one leg's `holds`.
+pub fn option_of(holds: &[Held<Var>], bundle: &Bundle, numbers: &[u32]) -> Option<usize> {
+    offers(bundle, numbers).position(|offer| {
+        offer.choice.leg == holds[0].leg
+            && offer.numbers.iter().copied().eq(holds.iter().map(|held| held.pool.0 as u32))
+            && holds.iter().all(|held| meets(&offer.choice.want, &held.units, &holds[0].units))
+    })
 }
 
 /// Whether a pool's `units` are what an option wants, whose first pool gave `first`.

@@ -13,7 +13,7 @@ mod losses;
 pub mod openings;
 pub mod plan;
 mod policy_audit;
-mod preference;
+pub mod preference;
 pub mod supply;
 mod synopsis;
 

@@ -10,13 +10,11 @@ use chimera_types::{LedgerId, PartitionId};
 use crate::joint::headroom::Headrooms;
 use crate::joint::rivalry;
 use crate::joint::trial::{self, Chosen};
-use crate::reads::preference::bar_after;
+use crate::reads::preference::keep_first;
 use crate::reads::supply::Supply;
 
 /// Only this many of the units that are free somewhere for a whole stay are sorted by where their nights are.
 const CONSIDERED_MAX: usize = 1_024;
-/// A source doesn't show why it would refuse a pull. After so many attempts, an option that fits goes before one that needs any.
-const ATTEMPTS_IN_ORDER: usize = 4;
 
 /// The needs for each source and ledger. It is empty if the booking fits as it is.
 pub type Plan = BTreeMap<(PartitionId, LedgerId), Vec<Need>>;
@@ -43,8 +41,8 @@ struct Taking {
 /// if no choice among all these units serves the booking within its `headrooms`, and with `TooComplex` if the search for
 /// one is cut short.
 ///
-/// Each leg gets its [first available](first_available) option, if those go together. Later attempts start with other units,
-/// since a source doesn't show which ones another booking has claimed.
+/// Each leg gets its [first available](first_available) option. Later attempts start with other units, since a source doesn't
+/// show which ones another booking has claimed.
 pub fn plan(
     bundle: &Bundle,
     (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
@@ -52,26 +50,49 @@ pub fn plan(
     attempt: usize,
 ) -> Result<Plan, Reason> {
     let nearest = plan_nearest(bundle, (own, headrooms), others, attempt)?;
-    let first =
-        (bundle.has_alternatives() && !others.is_empty()).then(|| first_available(bundle, own, others, attempt));
+    let first = (bundle.has_alternatives() && !others.is_empty()).then(|| first_available(bundle, (own, headrooms), others));
     let in_order =
         first.filter(|first| first != own).map(|first| plan_nearest(bundle, (&first, headrooms), others, attempt));
     Ok(in_order.and_then(Result::ok).unwrap_or(nearest))
 }
 
-/// What is `own`, with each leg's options barred after the first that all these units can serve.
+/// What is `own`, with each leg's options barred after the one that it would get among all these units. None is barred if
+/// the booking's advice says that any will do.
 pub fn first_available(
     bundle: &Bundle,
-    own: &[Option<Units>],
+    (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
     others: &[(PartitionId, Supply)],
-    attempt: usize,
 ) -> Vec<Option<Units>> {
-    let planner = Planner { bundle, own, others, attempt };
-    let is_available = |at: usize, _| {
+    let insists = bundle.advice.is_none() || !bundle.ruled_out().is_empty();
+    match insists.then(|| ranks(bundle, (own, headrooms), others)).flatten() {
+        Some(ranks) => keep_first(bundle, own.to_vec(), |leg| ranks[leg] + 1),
+        None => own.to_vec(),
+    }
+}
+
+/// For each leg, how many options go before the one that a block would give it, if the booking had pulled all these units.
+pub fn ranks(
+    bundle: &Bundle,
+    (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>),
+    others: &[(PartitionId, Supply)],
+) -> Option<Vec<u8>> {
+    let rank = |at: usize| bundle.choices[..at].iter().filter(|one| one.leg == bundle.choices[at].leg).count() as u8;
+    if needs_search(bundle, (own, headrooms)) {
+        let chosen = trial::choose(bundle, &pooled(own, others), headrooms).ok()?;
+        return Some(chosen.into_iter().map(|(at, _)| rank(at)).collect());
+    }
+    let planner = Planner { bundle, own, others, attempt: 0 };
+    let is_available = |&at: &usize| {
         let taking = |offer: Offer| offer.take(&bundle.choices[at].want, 1 + others.len(), 0);
-        attempt < ATTEMPTS_IN_ORDER && planner.offer(at, &Taken::new()).and_then(taking).is_some()
+        planner.offer(at, &Taken::new()).and_then(taking).is_some()
     };
-    bar_after(bundle, own.to_vec(), is_available)
+    let first = |leg| (0..bundle.choices.len()).filter(|&at| bundle.choices[at].leg == leg).find(is_available);
+    bundle.legs().map(|options| first(options[0].leg).map(rank)).collect()
+}
+
+/// Whether one leg's choice can depend on another's.
+fn needs_search(bundle: &Bundle, (own, headrooms): (&[Option<Units>], &Headrooms<PoolDigest>)) -> bool {
+    !headrooms.is_empty() || (rivalry::may_compete(bundle) && rivalry::compete(bundle, &trial::numbers(bundle, own)))
 }
 
 /// Like [`plan`], but an option that fits goes before any that needs a pull.
@@ -82,8 +103,7 @@ fn plan_nearest(
     attempt: usize,
 ) -> Result<Plan, Reason> {
     let planner = Planner { bundle, own, others, attempt };
-    if headrooms.is_empty() && !(rivalry::may_compete(bundle) && rivalry::compete(bundle, &trial::numbers(bundle, own)))
-    {
+    if !needs_search(bundle, (own, headrooms)) {
         let options = Vec::from_iter(bundle.choices.iter().enumerate().map(|(at, choice)| (at, choice.want.clone())));
         let legs = options.chunk_by(|(one, _), (other, _)| bundle.choices[*one].leg == bundle.choices[*other].leg);
         return planner.serve(legs).ok_or(Reason::SoldOut);

@@ -77,7 +77,7 @@ impl Inventory {
         let neighbours = same.filter_map(|((option, references), choice)| {
             Some(Neighbours { choice, pools: self.neighbours(self.slot(option.ledger)?, references)? })
         });
-        Some(Advice { may_pull: true, neighbours: neighbours.collect(), ..Advice::default() })
+        Some(Advice { neighbours: neighbours.collect(), ..Advice::first(bundle) })
     }
 
     /// What this replica's word that no pull can help a booking rests on.

@@ -335,6 +335,23 @@ fn an_earlier_option_is_pulled_although_a_later_one_is_in_place() {
 }
 
 #[test]
+fn a_block_passes_over_a_shared_option_only_once_its_gateway_has_ruled_that_out() {
+    let mut world = shared_world();
+    world.stock("hotel", "near", "0-9", "air+hotel");
+    let mut send = |key: &str, first: &str, ruled_out: Option<&[u8]>| {
+        let op = by_air(key, json!({"any_of": ([first, "near"].map(|pool| json!({"pools": [pool], "count": 1})))}));
+        let ((key, mut bundle), chain) = (compile(&op), world.chain("air+hotel"));
+        let mut advice = chain.app.advice_for(&bundle).unwrap();
+        ruled_out.into_iter().for_each(|ruled_out| advice.ruled_out = ruled_out.into());
+        bundle.advice = Some(advice.into());
+        chain.send_batch(batch(chain, &[Command { key, body: Body::Book(bundle) }]), &op).status
+    };
+    assert_eq!(["room", "untold"].map(|first| send("a", first, None)), [Status::Pending; 2]);
+    assert_eq!([send("a", "room", Some(&[0, 1])), send("late", "room", Some(&[]))], [Status::Committed; 2]);
+    assert_eq!(world.chain("air+hotel").pool(HOTEL, "near")[0], "2-9");
+}
+
+#[test]
 fn a_replacement_does_not_count_on_its_units_of_a_retired_pool() {
     let mut world = shared_world();
     world.stock("hotel", "old", "0-0", "air+hotel");

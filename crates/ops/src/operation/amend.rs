@@ -237,6 +237,7 @@ impl Form for AmendBody {
         rules.amends_legs()
             && (rules.amends_only_from() || self.bundle.amended_from.is_none())
             && (rules.amendments_keep_pools() || self.bundle.kept.is_empty())
+            && (rules.keeps_options_in_order() || self.bundle.ruled_out().is_empty())
     }
 
     fn booking(&self) -> Option<&Key> {

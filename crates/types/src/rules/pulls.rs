@@ -1,4 +1,4 @@
-//! What [`Rules::V5`] changes about pulls.
+//! What [`Rules::V5`] and later ones change about pulls.
 
 use crate::Rules;
 
@@ -6,5 +6,11 @@ impl Rules {
     /// A pull of quota takes only a deposit out of an account's budget. Before, it was charged like units that nobody booked.
     pub fn pulls_quota_on_deposit(self) -> bool {
         self >= Rules::V5
+    }
+
+    /// A booking's advice can have it put off, in place of passing over an option whose units may be elsewhere. Before, it
+    /// got a later option if another booking had taken the units that it counted on.
+    pub fn keeps_options_in_order(self) -> bool {
+        self >= Rules::V6
     }
 }

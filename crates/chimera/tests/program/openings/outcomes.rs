@@ -159,7 +159,6 @@ fn a_partner_opens_its_side_where_a_ledger_has_long_been_alone() {
 }
 
 #[test]
-#[should_panic(expected = "it has got the later option")]
 fn the_first_option_is_taken_even_if_its_units_need_a_recall() {
     let net = up_with(APART, "2");
     let stock =

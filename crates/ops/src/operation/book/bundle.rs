@@ -95,6 +95,7 @@ const REVOKES_BY_LEG: u8 = 2;
 const AMENDS: u8 = 4;
 const HAS_OFFERS: u8 = 8;
 const AMENDS_FROM: u8 = 16;
+const HAS_RULED_OUT: u8 = 32;
 
 impl BorshSerialize for Bundle {
     #[inline]
@@ -105,6 +106,7 @@ impl BorshSerialize for Bundle {
         let more = if kept.is_empty() { 0 } else { HAS_KEPT } | if *revokes_by_leg { REVOKES_BY_LEG } else { 0 };
         let more = more | self.amended_leg.map_or(0, |_| AMENDS) | if self.offers.is_empty() { 0 } else { HAS_OFFERS };
         let more = more | self.amended_from.as_ref().map_or(0, |_| AMENDS_FROM);
+        let more = more | if self.ruled_out().is_empty() { 0 } else { HAS_RULED_OUT };
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
@@ -122,6 +124,7 @@ impl BorshSerialize for Bundle {
         self.amended_from.iter().try_for_each(|from| from.serialize(writer))?;
         (more & HAS_OFFERS != 0).then(|| self.offers.serialize(writer)).transpose()?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
+        (more & HAS_RULED_OUT != 0).then(|| self.ruled_out().serialize(writer)).transpose()?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
         grounds.iter().try_for_each(|grounds| grounds.serialize(writer))?;
         short_leg.iter().try_for_each(|leg| leg.serialize(writer))
@@ -156,10 +159,13 @@ impl Bundle {
         self.kept.clear();
         self.offers.clear();
         (self.revokes_by_leg, self.amended_leg, self.amended_from) = (false, None, None);
-        if parts & HAS_MORE != 0 {
-            self.read_more(reader)?;
-        }
+        let more = if parts & HAS_MORE != 0 { self.read_more(reader)? } else { 0 };
         self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        if more & HAS_RULED_OUT != 0 {
+            let ruled_out = Vec::deserialize_reader(reader)?;
+            let advice = self.advice.as_mut().filter(|_| !ruled_out.is_empty());
+            advice.ok_or_else(|| malformed("a booking has an empty part"))?.ruled_out = ruled_out;
+        }
         if let Some(advice) = self.advice.as_mut().filter(|_| parts & HAS_HELD != 0) {
             advice.held = Some(BorshDeserialize::deserialize_reader(reader)?);
             advice.grounds =
@@ -176,10 +182,16 @@ impl Bundle {
         self.advice.as_ref()?.grounds.as_ref()?.short_leg
     }
 
+    /// See [`Advice::ruled_out`].
+    pub fn ruled_out(&self) -> &[u8] {
+        self.advice.as_ref().map_or(&[], |advice| &advice.ruled_out)
+    }
+
+    /// Returns the byte of bits.
     #[cold]
-    fn read_more(&mut self, reader: &mut impl Read) -> io::Result<()> {
+    fn read_more(&mut self, reader: &mut impl Read) -> io::Result<u8> {
         let more = u8::deserialize_reader(reader)?;
-        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS | AMENDS_FROM) != 0 {
+        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS | AMENDS_FROM | HAS_RULED_OUT) != 0 {
             return Err(malformed("a booking has unknown parts"));
         }
         if more & HAS_KEPT != 0 {
@@ -198,7 +210,7 @@ impl Bundle {
         {
             Err(malformed("a booking has an empty part"))
         } else {
-            Ok(())
+            Ok(more)
         }
     }
 
@@ -263,6 +275,7 @@ impl Bundle {
             && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
             && self.held_elsewhere().is_none_or(|held| held.len() <= self.pools.len())
             && self.short_leg().is_none_or(|leg| usize::from(leg) < legs)
+            && [0, legs].contains(&self.ruled_out().len())
             && pools == self.pools.len();
         is_valid.then_some(named)
     }
@@ -291,6 +304,7 @@ impl Form for Bundle {
     fn is_known_to(&self, rules: Rules) -> bool {
         (rules.proves_refusals() || self.held_elsewhere().is_none())
             && (rules.blames_short_legs() || self.short_leg().is_none())
+            && (rules.keeps_options_in_order() || self.ruled_out().is_empty())
             && (rules.gives_up_bookings() || !self.gives_up)
             && (rules.amends_only_from() || self.amended_from.is_none())
             && (rules.takes_offers() || self.offers.is_empty())
