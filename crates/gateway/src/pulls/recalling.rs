@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use chimera_inventory::{Headrooms, Supply, plan};
 use chimera_ops::wire::{PoolDigest, PoolRef};
 use chimera_ops::{Ask, Need, Units, Wanted};
-use chimera_types::{LedgerId, PartitionId};
+use chimera_types::{LedgerId, PartitionId, Transit};
 
 use super::sender::DARK_AFTER_MS;
 use super::task::{PullTask, Step};
@@ -55,6 +55,23 @@ impl PullTask {
         let is_unasked = !self.round.closed.is_empty()
             && self.all_shared_pools(context).iter().any(|pool| !self.pulling().named.contains_key(pool));
         if is_unasked { self.round.closed.clone() } else { Vec::new() }
+    }
+
+    /// At home: notes the units that have left the closed partitions. They are in no validator's word on what can be recalled,
+    /// and may not be on the base chain yet.
+    pub(super) fn note_units_coming_home(&mut self, context: &Context) {
+        let since = self.pulling().begun;
+        for (from, ledger) in self.round.closed.clone() {
+            let (to, set) = (context.network.base_chain(ledger), context.replica.sets().latest(ledger));
+            for (at, pool) in self.shared_pools(ledger, context) {
+                let count = context.shared.surveys.sent_home((from, (ledger, pool)), since, set);
+                if self.round.received.get(&(ledger, from, to)).is_some_and(|&received| received < count) {
+                    self.round.transits.push((at, Transit { ledger, from, to, count }));
+                    // The block that sends them may yet be dropped.
+                    context.shared.exclusions.want_inquiry(self.home);
+                }
+            }
+        }
     }
 
     fn all_shared_pools(&mut self, context: &Context) -> Vec<Pool> {

@@ -234,6 +234,7 @@ impl PullTask {
         if own != free {
             self.round.unsettled.insert(home, app.latest_height(context.ledgers()[0]));
         }
+        self.note_units_coming_home(context);
         let (silent, moving) = (self.silent(), self.on_their_way());
         let mut unseen: Supply = vec![Units::default(); own.len()];
         let (mut of_silent, mut surveyed) = (Vec::new(), Vec::new());

@@ -34,7 +34,7 @@ impl Witness {
     }
 }
 
-type Heard = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Witness>>;
+type Heard<Word = Witness> = BTreeMap<(PartitionId, Pool), BTreeMap<Identity, Word>>;
 
 #[derive(Default)]
 pub struct Surveys {
@@ -46,6 +46,8 @@ pub struct Surveys {
     /// When the last survey was asked for that found units to recall, but couldn't name them. One validator's word will do for
     /// this, since a recall in vain does no harm.
     stocked: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
+    /// From a partition that tells of no units: when it was asked, and the last transfer that has taken some home.
+    sent_home: Mutex<Heard<(Instant, u64)>>,
 }
 
 /// What a booking or a check has seen of one pool `since` it began.
@@ -96,6 +98,7 @@ impl Surveys {
     pub fn take_wanted(&self, home: PartitionId) -> Vec<Pool> {
         self.heard.lock().retain(|_, witnesses| witnesses.values().any(|own| own.asked.elapsed() < LIFE));
         self.stocked.lock().retain(|_, asked| asked.elapsed() < LIFE);
+        self.sent_home.lock().retain(|_, words| words.values().any(|(asked, _)| asked.elapsed() < LIFE));
         let wanted = self.wanted.lock().remove(&home).unwrap_or_default();
         let waits_since = |(pool, since): (Pool, Instant)| (self.named_at(home, pool).max(Some(since)), pool);
         BTreeSet::from_iter(wanted.into_iter().map(waits_since)).into_iter().map(|(_, pool)| pool).collect()
@@ -114,6 +117,12 @@ impl Surveys {
     /// Notes an answer to the inquiry about `pools` that was sent at the time `asked`.
     pub fn note(&self, from: Identity, (asked, pools): (Instant, &[Pool]), mut survey: Survey) {
         let (units, survey) = (std::mem::take(&mut survey.units), Arc::new(survey));
+        if let (true, Some(&(sent, _))) = (units.is_empty(), survey.channels.values().next()) {
+            let mut sent_home = self.sent_home.lock();
+            for &pool in pools.iter().filter(|(ledger, _)| *ledger == survey.ledger) {
+                sent_home.entry((survey.partition, pool)).or_default().insert(from, (asked, sent));
+            }
+        }
         let said = units.into_iter().filter_map(|(at, both)| Some((*pools.get(usize::from(at))?, both)));
         for (pool, both) in said.filter(|((ledger, _), _)| *ledger == survey.ledger) {
             let [free, doubtful] = both.map(Units::from);
@@ -137,6 +146,18 @@ impl Surveys {
             let words = heard.get(&place).into_iter().flat_map(BTreeMap::values).filter(|own| own.asked >= since);
             words.fold(Units::default(), |all, own| all.union(&own.free))
         })
+    }
+
+    /// How many of a closed partition's transfers its base chain must have, so that no unit of the pool is on its way from
+    /// there. A quorum has named no more `since` then, so faulty validators can't keep a booking waiting.
+    pub fn sent_home(&self, place: (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> u64 {
+        let sent_home = self.sent_home.lock();
+        let word = |member: &Validator| {
+            let word = sent_home.get(&place).and_then(|words| words.get(&member.card.identity));
+            word.filter(|(asked, _)| *asked >= since).map_or(0, |&(_, sent)| sent)
+        };
+        let counts = BTreeSet::from_iter(set.validators.iter().map(word));
+        counts.into_iter().find(|&count| set.is_quorum(|member| word(member) <= count)).unwrap_or(0)
     }
 
     /// Once a quorum has looked at a holder `since` then, the units of a pool that a quorum has found free there. They needn't

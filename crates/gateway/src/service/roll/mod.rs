@@ -285,8 +285,8 @@ impl Roster {
 
     pub fn turn(&mut self, context: &mut Context) {
         self.inquirer.turn(context);
-        self.docket.turn(context);
         self.surveyor.turn(context);
+        self.docket.turn(context);
         let is_dormant = is_unwatched(context) && !self.findings.is_unknown;
         if std::mem::replace(&mut self.is_dormant, is_dormant) || is_dormant {
             self.watch_due_ms = context.now_ms + WATCH_INTERVAL_MS;

@@ -1,6 +1,7 @@
 //! While no partner can confirm that a partition is closed to an account, a validator tells the account's gateway which units
 //! of the shared pools that it asks about are free there. Of an opened partition it always tells that, since a
-//! gateway follows only those that its account has used. Of any other it tells only which pools have pulled units to spare.
+//! gateway follows only those that its account has used. Of any other it tells only which pools have pulled units to spare,
+//! and how far the base chain must have got to have those that have left.
 
 use std::collections::BTreeMap;
 
@@ -68,9 +69,13 @@ impl Surveyor {
 fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Pool)]), context: &Context) {
     let (app, shared, partition) = (context.replica.app(), context.shared, context.partition);
     let survey = |&ledger| {
-        let own = pools.iter().filter(|(_, (own, pool))| *own == ledger && app.has_unused_pulled_units(ledger, pool));
-        let stocked = Vec::from_iter(own.map(|&(at, _)| at));
-        (!stocked.is_empty()).then(|| Survey { stocked, ..Survey::new(number, partition, ledger) })
+        let own = pools.iter().filter(|(_, (own, _))| *own == ledger);
+        let stocked = own.clone().filter(|(_, (_, pool))| app.has_unused_pulled_units(ledger, pool));
+        let left = own.clone().flat_map(|(_, (_, pool))| app.departures(ledger, pool)).chain(app.acknowledged(ledger));
+        let base = context.network.base_chain(ledger);
+        let sent = left.filter(|transit| transit.to == base).map(|transit| transit.count).max().unwrap_or(0);
+        let (stocked, channels) = (stocked.map(|&(at, _)| at).collect(), [(base, (sent, 0))].into());
+        own.clone().next().map(|_| Survey { stocked, channels, ..Survey::new(number, partition, ledger) })
     };
     let surveys = Vec::from_iter(context.ledgers().iter().filter_map(survey));
     if !surveys.is_empty() {
