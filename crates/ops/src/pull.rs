@@ -123,6 +123,8 @@ pub enum Ask {
     Aliases(Vec<LedgerId>),
     /// Of a base chain: that a partition where the account can't pull send these free units of shared pools home.
     RecallSome(#[borsh(deserialize_with = "Alias::or_id")] PartitionId, Vec<Wanted>),
+    /// Of a base chain: whether it would open that partition for the account. Nothing changes.
+    Consent,
 }
 
 /// Up to `count` unit numbers among some, in each of these pools.
@@ -184,7 +186,7 @@ impl Ask {
                 (all.len() > 1).then(|| Ask::RecallSome(*holder, all.split_off(all.len() / 2)))
             }
             Ask::Pools(pools) => (pools.len() > 1).then(|| Ask::Pools(pools.split_off(pools.len() / 2))),
-            Ask::Aliases(_) => None,
+            Ask::Aliases(_) | Ask::Consent => None,
         }
     }
 }
@@ -234,6 +236,7 @@ impl Need {
 impl Form for Pull {
     fn is_known_to(&self, rules: Rules) -> bool {
         match self.ask {
+            Ask::Consent => rules.orders_consents(),
             Ask::RecallSome(..) => rules.recalls_what_is_lacking(),
             _ if self.to.is_alias() => rules.forms_a_star(),
             Ask::Units(_) | Ask::Quota(_) => true,
@@ -254,6 +257,7 @@ impl Form for Pull {
                     && (NEEDS.allows(all.len()) && all.iter().all(Wanted::is_valid))
             }
             Ask::Aliases(ledgers) => ledgers.is_sorted_by(|a, b| a < b) && network.ledgers_of(partition).len() == 1,
+            Ask::Consent => self.to.is_opened() && network.ledgers_of(partition).len() == 1,
             Ask::Tally(all) => NEEDS.allows(all.len()) && network.ledgers_of(partition).len() == 1,
             Ask::Pools(pools) => {
                 self.to != partition && pools.len() <= NEEDS.most && network.ledgers_of(partition).len() == 1
@@ -280,6 +284,7 @@ impl Form for Pull {
             Ask::RecallSome(_, all) => POOL * (1 + all.iter().map(Wanted::most).sum::<usize>()),
             // It looks at every side, but only when it names a ledger that is new for its account.
             Ask::Aliases(_) => 256,
+            Ask::Consent => POOL,
         }
     }
 }

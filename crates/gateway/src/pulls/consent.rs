@@ -1,5 +1,7 @@
 //! What is checked before any base chain is asked to open a partition. No side ever closes, so none should open for a write
 //! that another ledger will turn away.
+//!
+//! The question goes into a block, behind whatever the ledger's operator has sent by then. A validator's word could overtake that.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,9 @@ use crate::errors;
 use crate::shared::Claim;
 use crate::view::Context;
 
+/// A question that was lost or put off is repeated after this long.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
 impl PullTask {
     /// At home: lays out the checks, for these base chains that have yet to tell the partition of the account.
     pub(super) fn lay_out_checks(&mut self, strangers: &[(PartitionId, LedgerId)], context: &Context) {
@@ -24,15 +29,17 @@ impl PullTask {
         if !bases.iter().all(|&(base, _)| shared.runs(base)) {
             unused.clear();
         }
-        // Only a ledger's operator is shown its partners. Any other gateway asks its validators.
-        for &&(base, ledger) in unused.iter().filter(|(_, own)| shared.authority.signers.get(&Some(*own)).is_none()) {
-            shared.own_ledgers.want_declared_at(ledger);
-            self.round.consents.insert(ledger, shared.appeals.lodge(base, Claim::Consent(self.home)));
+        // Only a ledger's operator is shown its partners. Any other gateway asks.
+        let is_foreign = |(_, own): &&(PartitionId, LedgerId)| shared.authority.signers.get(&Some(*own)).is_none();
+        let asked = Vec::from_iter(unused.iter().copied().filter(is_foreign).copied());
+        for &(base, ledger) in &asked {
             for &member in members.iter().filter(|&&member| context.network.charter_id(member).is_some()) {
+                shared.own_ledgers.want_declared_at(ledger);
                 self.round.charters.insert([ledger, member], shared.appeals.lodge(base, Claim::Charter(member)));
             }
             self.steps.push((base, Step::AwaitConsent(ledger)));
         }
+        self.steps.extend(asked.into_iter().map(|(base, ledger)| (base, Step::AskConsent(ledger))));
         if self.write.books() && !unused.is_empty() {
             self.round.sets.clear();
             self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckOverlap(ledger))));
@@ -40,19 +47,34 @@ impl PullTask {
         self.steps.extend(strangers.iter().map(|&(base, ledger)| (base, Step::CheckConsent(ledger))));
     }
 
+    /// At a base chain.
+    pub(super) fn needs_consent(&self, ledger: LedgerId, context: &Context) -> bool {
+        !self.is_introduced_by(ledger, context) && !context.view().refuses_account()
+    }
+
+    /// The ledger's answer, if it has given one.
+    fn consent(&self, ledger: LedgerId) -> Option<Result<(), Reason>> {
+        Some(self.round.consents.get(&ledger)?.get()?.result.map(drop))
+    }
+
     pub(super) fn awaits_ruling(&self, ledger: LedgerId, context: &Context) -> bool {
         let lacks_charters = || self.round.charters.iter().any(|(pair, one)| pair[0] == ledger && one.get().is_none());
-        self.round
-            .consents
-            .get(&ledger)
-            .is_some_and(|ruling| ruling.get().is_none_or(|&allows| allows && lacks_charters()))
-            && !self.is_introduced_by(ledger, context)
-            && !context.view().refuses_account()
+        self.round.consents.contains_key(&ledger)
+            && self.consent(ledger).is_none_or(|answer| answer.is_ok() && lacks_charters())
+            && self.needs_consent(ledger, context)
     }
 
     pub(super) fn hear_ruling(&mut self, ledger: LedgerId, context: &Context) {
-        self.until = Instant::now() + Duration::from_millis(DARK_AFTER_MS);
-        self.steps.push((context.partition, Step::CheckConsent(ledger)));
+        let (here, now) = (context.partition, Instant::now());
+        self.until = now + Duration::from_millis(DARK_AFTER_MS);
+        match self.consent(ledger) {
+            Some(Err(Reason::Busy)) => {
+                self.round.consents.remove(&ledger);
+                let again = [Step::AwaitConsent(ledger), Step::AskConsent(ledger), Step::Pause(now + ASK_AGAIN_AFTER)];
+                self.steps.extend(again.map(|step| (here, step)))
+            }
+            _ => self.steps.push((here, Step::CheckConsent(ledger))),
+        }
     }
 
     /// At each member's base chain in turn. One that is catching up may not yet show that the partition is in use, where a
@@ -112,10 +134,8 @@ impl PullTask {
     fn objection(&self, ledger: LedgerId, context: &Context) -> Option<Reason> {
         let app = context.replica.app();
         let is_suspended = app.read_account(ledger, &self.write.account(context)).is_some_and(|own| own.suspended);
-        let is_denied = self.round.consents.get(&ledger).is_some_and(|ruling| ruling.get() == Some(&false));
-        let is_disallowed = is_denied || app.disallowed(self.home).is_some();
-        let reason = is_disallowed.then_some(Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
-        reason.filter(|_| !self.is_introduced_by(ledger, context))
+        let seen = app.disallowed(self.home).map(|_| Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
+        self.consent(ledger).and_then(Result::err).or(seen).filter(|_| !self.is_introduced_by(ledger, context))
     }
 
     pub(super) fn lacks_consent(&self, ledger: LedgerId, context: &Context) -> bool {

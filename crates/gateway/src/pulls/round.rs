@@ -61,8 +61,8 @@ pub(super) struct Round {
     pub stocked: usize,
     /// One of them requires overlap.
     pub needs_overlap: bool,
-    /// Before a partition opens: whether each member allows the others, and its validators.
-    pub consents: BTreeMap<LedgerId, Arc<Ruling>>,
+    /// Before a partition opens: whether each member would open its side.
+    pub consents: BTreeMap<LedgerId, Ticket>,
     /// Whether the first ledger has this gateway's charter of the second.
     pub charters: BTreeMap<[LedgerId; 2], Arc<Ruling>>,
     pub sets: BTreeMap<LedgerId, Arc<ValidatorSet>>,
@@ -105,7 +105,8 @@ pub(super) enum Step {
     Open,
     CheckConsent(LedgerId),
     CheckOverlap(LedgerId),
-    /// Waits for the validators to say whether the ledger allows the other members.
+    /// Waits until it can ask the base chain whether that would open its side, and then for the answer.
+    AskConsent(LedgerId),
     AwaitConsent(LedgerId),
     AwaitOpening,
 }

@@ -259,6 +259,9 @@ impl PullTask {
                 Step::Open if is_opening(context) => self.open(Vec::new(), false, peers, context),
                 Step::CheckConsent(ledger) => self.check_consent(ledger, context),
                 Step::CheckOverlap(ledger) => self.check_overlap(ledger, context),
+                Step::AskConsent(ledger) if self.needs_consent(ledger, context) => {
+                    self.ask(ledger, Ask::Consent, senders, context)
+                }
                 Step::AwaitConsent(ledger) => self.hear_ruling(ledger, context),
                 _ => {}
             }
@@ -274,6 +277,7 @@ impl PullTask {
         let is_committed = |height| height <= app.height(None) || !context.replica.is_joint();
         match *step {
             Step::Pause(until) => now < until,
+            Step::AskConsent(ledger) => self.needs_consent(ledger, context) && !can_pull(senders, ledger, context),
             Step::AwaitConsent(ledger) => self.awaits_ruling(ledger, context),
             Step::Hear(ledger, ref ticket)
             | Step::HearRecall(ledger, ref ticket)
@@ -374,6 +378,7 @@ impl PullTask {
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
             Ask::Recall(..) | Ask::RecallSome(..) => Step::HearRecall(ledger, ticket),
             Ask::Aliases(_) => return,
+            Ask::Consent => return _ = self.round.consents.insert(ledger, ticket),
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();

@@ -78,6 +78,7 @@ impl Local<'_> {
                 subject.author.operator().is_none().then(|| summary.openings.aliases.declare(account, ledgers));
                 return Ok(());
             }
+            Ask::Consent => return self.side.would_open_for(account, pull.to),
             Ask::Recall(_, pools) => pools.len(),
             Ask::RecallSome(_, all) => all.iter().map(Wanted::most).sum(),
         } as u64;
@@ -119,7 +120,7 @@ impl Local<'_> {
                 }
                 self.send_units(pull, needs, puller, report)?
             }
-            Ask::Aliases(_) => {}
+            Ask::Aliases(_) | Ask::Consent => {}
             Ask::Recall(holder, pools) => self.side.recall_units(self.side.resolve(*holder), pools)?,
             Ask::RecallSome(holder, all) => self.side.recall_wanted(self.side.resolve(*holder), all)?,
             // A repeat changes nothing, so there is no key to keep.

@@ -130,6 +130,15 @@ impl Side {
         Ok(())
     }
 
+    /// Why a pull of the account to that partition would be turned away.
+    pub fn would_open_for(&self, account: &str, partition: PartitionId) -> Result<(), Reason> {
+        if self.has_yet_to_open(partition) {
+            return self.check_opening(partition, Some(account));
+        }
+        let is_suspended = self.summary.authority.accounts.get(account).is_none_or(|own| own.suspended);
+        first_refusal([(self.disallowed(partition).is_some(), Reason::NotAllowed), (is_suspended, Reason::AccountSuspended)])
+    }
+
     /// Tells an open side of an account, and from now on of its changes. After a recovery it may be one that the base chain
     /// has forgotten.
     pub fn introduce_account(&mut self, side: PartitionId, name: &str) {

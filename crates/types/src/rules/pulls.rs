@@ -8,6 +8,12 @@ impl Rules {
         self >= Rules::V5
     }
 
+    /// A pull can just ask whether a base chain would open a side. Before, validators were asked outside any block, and so
+    /// could answer ahead of a suspension or a leaving that they had been sent.
+    pub fn orders_consents(self) -> bool {
+        self >= Rules::V6
+    }
+
     /// A booking's advice can have it put off, in place of passing over an option whose units may be elsewhere. Before, it
     /// got a later option if another booking had taken the units that it counted on.
     pub fn keeps_options_in_order(self) -> bool {
