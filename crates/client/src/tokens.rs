@@ -258,15 +258,17 @@ impl ReadTokens {
     }
 }
 
-/// Has an account's read of all its records name the ledgers that have joined since the genesis, at height 0. A gateway that
-/// lacks one may have no trace of it, and would answer as if the account had no booking there.
+/// Has an account's read of all its records name the ledgers that have joined since the genesis, at height 0 and by
+/// their charters. A gateway that lacks one may have no trace of it, or another ledger of its number, and would answer as if
+/// the account had no booking there.
 pub(crate) fn name_new_ledgers(request: &mut Request, network: &Network) {
     let reads_records = matches!(request.op, Operation::ReadBooking(_) | Operation::Feed(_));
     if reads_records && request.op.spans_partitions() && request.op.operator_role().is_none() {
-        let new = network.ledger_ids().skip(network.genesis().ledgers.len());
-        let mut places = new.map(|ledger| Place::new(network.base_chain(ledger), None, 0)).peekable();
+        let new = || network.ledger_ids().skip(network.genesis().ledgers.len());
+        let mut places = new().map(|ledger| Place::new(network.base_chain(ledger), None, 0)).peekable();
         if places.peek().is_some() && request.after.len() < AFTER_MAX {
-            request.after.push(After::Token(Token::new(network, places)));
+            let token = new().fold(Token::new(network, places), |token, ledger| token.and_charter_of(ledger, network));
+            request.after.push(After::Token(token));
         }
     }
 }

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 const FORMAT: &str = "1.";
+/// Stands between a ledger's number and the start of its charter's id.
+const CHARTER: &str = "-charter-";
 /// The text of a token with two places.
 const USUAL_BYTES: usize = 48;
 
@@ -91,7 +93,7 @@ impl Token {
 
     pub fn new(network: &Network, places: impl IntoIterator<Item = Place>) -> Token {
         let mut text = String::with_capacity(USUAL_BYTES);
-        text.extend([FORMAT, network_tag(network).as_str()]);
+        text.extend([FORMAT, tag(&network.id()).as_str()]);
         places.into_iter().fold(Token(text), Token::and)
     }
 
@@ -108,6 +110,21 @@ impl Token {
             self.0.extend(["-", c.format(cuts.count), "-", &const_hex::encode(cuts.digest())]);
         }
         self
+    }
+
+    /// Adds which charter a ledger's number stands for, if it has one.
+    pub fn and_charter_of(mut self, ledger: LedgerId, network: &Network) -> Token {
+        if let Some(id) = network.charter_id(ledger) {
+            write!(self.0, ".{ledger}{CHARTER}{}", tag(&id).as_str()).expect("writing to memory cannot fail");
+        }
+        self
+    }
+
+    /// The ledgers of which this network has another charter than the token's author.
+    pub fn rival_ledgers(&self, network: &Network) -> impl Iterator<Item = LedgerId> {
+        let named = self.parts(network).into_iter().flatten().filter_map(parse_charter);
+        let is_rival = |(ledger, id): &(LedgerId, [u8; 4])| network.charter_id(*ledger).is_some_and(|own| !own.0.starts_with(id));
+        named.filter(is_rival).map(|(ledger, _)| ledger)
     }
 
     /// Fails unless this network has all of its partitions.
@@ -143,14 +160,25 @@ impl Token {
     }
 
     fn parse(&self, network: &Network) -> Option<impl Iterator<Item = Option<Place>>> {
-        let tag = network_tag(network);
-        let places = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix)?;
-        Some(places.splitn(1 + Token::ARRIVALS_MAX, ['.']).map(Place::parse))
+        // The first part is always a place.
+        let places = self.parts(network)?.enumerate().filter(|&(at, part)| at == 0 || parse_charter(part).is_none());
+        Some(places.map(|(_, place)| Place::parse(place)))
+    }
+
+    fn parts<'a>(&'a self, network: &Network) -> Option<impl Iterator<Item = &'a str> + use<'a>> {
+        let tag = tag(&network.id());
+        let parts = [FORMAT, tag.as_str(), "."].into_iter().try_fold(self.0.as_str(), str::strip_prefix)?;
+        Some(parts.splitn(1 + Token::ARRIVALS_MAX, ['.']))
     }
 }
 
-fn network_tag(network: &Network) -> const_hex::Buffer<4> {
-    const_hex::Buffer::new().const_format(&std::array::from_fn(|index| network.id().0[index]))
+fn tag(id: &Hash) -> const_hex::Buffer<4> {
+    const_hex::Buffer::new().const_format(&std::array::from_fn(|index| id.0[index]))
+}
+
+fn parse_charter(part: &str) -> Option<(LedgerId, [u8; 4])> {
+    let (ledger, rest) = part.split_at(part.find('-')?);
+    Some((ledger.parse().ok()?, const_hex::decode_to_array(rest.strip_prefix(CHARTER)?).ok()?))
 }
 
 impl Place {

@@ -120,6 +120,30 @@ fn nor_does_its_client_take_its_word_for_a_booking_on_that_ledger_alone() {
 }
 
 #[test]
+fn nor_that_of_one_with_another_charter_of_that_number() {
+    let mut site = site_with_a_ferry();
+    site.start("r");
+    site.run_as("market", "book --key crossing ferry:deck").ok();
+    site.configure_validator("c", "coach");
+    site.write_charter("coach", "c", "--number 77", "coach").ok();
+    site.add_gateway("second");
+    for config in ["c.validator.toml", "second.gateway.toml"] {
+        site.move_to("coach", config);
+    }
+    site.install_at("coach", "coach.json").ok();
+    site.local("validator init --config c.validator.toml").ok();
+    ["c", "second"].iter().for_each(|name| site.start(name));
+    site.await_ready("second");
+    site.write("op.json", json!({"op": "read_booking", "booking": "crossing"}).to_string());
+    let ask = |company: &str| {
+        let target = format!("--genesis {company}/genesis.json --token-file ../account.token");
+        site.local(&format!("send op.json --timeout 0 {target} --url http://{}", site.api("second"))).json()
+    };
+    eventually("it has all of its own partitions", || (ask("coach")["booking"]["state"] == "unknown").then_some(()));
+    assert_eq!(ask("market")["error"]["code"], "partition_unavailable");
+}
+
+#[test]
 fn amend_changes_no_leg_whose_outcome_it_could_not_verify() {
     let site = site_with_a_ferry();
     allow_each_other(&site);

@@ -29,7 +29,8 @@ pub struct Span {
     /// The places of its tokens, in order. They may be thousands, so each part is given only its own.
     named: Vec<Place>,
     cited: BTreeSet<PartitionId>,
-    /// The partitions that its client knows and this node doesn't. A place at height 0 names one, and demands no block.
+    /// The partitions that its client knows and this node doesn't, or knows by another charter. A place at height 0 names
+    /// one, and demands no block.
     pub lacking: BTreeSet<PartitionId>,
     pub network: Arc<Network>,
     pub router: Arc<Router>,
@@ -78,10 +79,11 @@ impl Span {
             (router.shared().network(), Instant::now() + Duration::from_millis(request.wait_ms()));
         let places = request.places(&network)?;
         let cited = places.iter().filter(|one| one.height > 0).map(|one| one.partition).collect();
-        let lacking = places.iter().map(|one| one.partition).filter(|&partition| !network.knows(partition)).collect();
+        let mut lacking = BTreeSet::from_iter(places.iter().map(|one| one.partition).filter(|&one| !network.knows(one)));
         let mut named = Vec::new();
         request.after.retain(|after| {
             let After::Token(token) = after else { return true };
+            lacking.extend(token.rival_ledgers(&network).map(|ledger| network.base_chain(ledger)));
             named.extend(token.claimed_places(&network).filter(|place| place.height > 0 || place.cuts.count > 0));
             false
         });
