@@ -96,7 +96,8 @@ impl ReadTokens {
     pub(crate) fn note_answer(&self, outcome: &Outcome) -> bool {
         let proven = || {
             let partition = self.network().combination_named(outcome.partition.as_ref()?)?;
-            Some(Place::new(partition, outcome.certificate.as_ref()?.scope(), outcome.height?))
+            let (certificate, height) = (outcome.certificate.as_ref()?, outcome.height?);
+            Some(Place { partition, ledger: certificate.scope(), height, cuts: certificate.cuts().unwrap_or_default() })
         };
         let places = outcome.token.as_ref().map(|token| token.answered_places(self.network()));
         let Ok(places) = places.unwrap_or_else(|| Ok(proven().into_iter().collect())) else { return false };

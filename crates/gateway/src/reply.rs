@@ -8,7 +8,7 @@ use std::time::Instant;
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
 use chimera_ops::{
-    Assurance, Cuts, Hold, OpError, Operation, Outcome, Place, PoolNames, Reason, Salt, Status, Tally, Token,
+    Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Reason, Salt, Status, Tally, Token,
 };
 use chimera_types::{Height, Network, PartitionId, Proof};
 use parking_lot::Mutex;
@@ -49,8 +49,6 @@ pub struct Certified {
     pub stamps: Stamps,
     /// It has looked for units elsewhere.
     pub has_pulled: bool,
-    /// The [`Place::cuts`] of all the partition's chains, and of its operator's own.
-    pub cuts: (Cuts, Cuts),
     /// Where what it sent to other partitions has arrived.
     pub arrivals: Vec<Place>,
     /// See [`Outcome::passed_over`].

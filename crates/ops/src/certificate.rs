@@ -7,6 +7,7 @@ use chimera_types::{Handover, Hash, LedgerId, Network, PartitionId, Proof};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::leaf::FORMAT_WITH_CUTS;
 use crate::wire::{Body, PoolDigest, PoolRef};
 use crate::*;
 
@@ -15,7 +16,7 @@ use crate::*;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
-    /// That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2.
+    /// That of the leaf: 1 in a block that 0.1.0 made, 2 up to 0.5.0, and 3 since.
     pub format: u32,
     /// The hash of the header.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
@@ -32,6 +33,10 @@ pub struct Certificate {
     /// Absent in format 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub op: Option<OpKind>,
+    /// From format 3 on: the recoveries that the outcome's token names, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub recoveries: Option<Cuts>,
     /// The operation's digest.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     #[serde(with = "crate::hash_text")]
@@ -52,6 +57,11 @@ impl Certificate {
     /// The one ledger whose decision proves the outcome. With `None` it takes all of the partition's.
     pub fn scope(&self) -> Option<LedgerId> {
         deciding_ledger(&self.author, self.scope)
+    }
+
+    /// The recoveries that it claims, unless its format has none.
+    pub fn cuts(&self) -> Option<Cuts> {
+        self.recoveries.or((self.format == FORMAT_WITH_CUTS.into()).then(Cuts::default))
     }
 
     /// The block that the certificate claims, unverified.
@@ -180,7 +190,9 @@ impl Receipt {
         let Business { moved, pages, epoch, sent } = verdict.business.map(|business| *business).unwrap_or_default();
         let (scope, op) = notes.map(|notes| (notes.scope, notes.op)).unzip();
         let (time_ms, remarks) = notes.map(|notes| (notes.time_ms, notes.remarks)).unwrap_or_default();
-        let token = Token::new(network, [Place::new(partition, deciding_ledger(&author, scope), height.0)]);
+        let cuts = notes.and_then(|notes| notes.cuts).unwrap_or_default();
+        let token =
+            Token::new(network, [Place { partition, ledger: deciding_ledger(&author, scope), height: height.0, cuts }]);
         Outcome {
             key: Some(key.to_string()),
             partition: Some(network.partition_name(partition).into()),
@@ -213,6 +225,7 @@ impl Receipt {
                 author,
                 scope,
                 op,
+                recoveries: (cuts.count > 0).then_some(cuts),
                 operation,
                 salt,
                 sent,

@@ -7,10 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{List, Var, append, push_pair};
 use crate::wire::{Key, PoolDigest};
-use crate::{Author, Effect, Lot, OpKind, Reason, Scope, Stated, Units};
+use crate::{Author, Cuts, Effect, Lot, OpKind, Reason, Scope, Stated, Units};
 
-/// The first byte of a leaf without [`Notes`], as 0.1.0 made them, and of one with them.
-const FORMATS: [u8; 2] = [1, 2];
+/// The first byte of a leaf. Those of 0.1.0 have no notes, and those up to 0.5.0 no cuts in them.
+#[inline]
+fn format_of(notes: Option<&Notes>) -> u8 {
+    notes.map_or(1, |notes| if notes.cuts.is_some() { FORMAT_WITH_CUTS } else { 2 })
+}
+
+pub(crate) const FORMAT_WITH_CUTS: u8 = 3;
 
 /// Units that an operation took from pool `P`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
@@ -85,7 +90,7 @@ impl Verdict {
     }
 }
 
-/// What follows the holds in a leaf of format 2.
+/// What follows the holds in a leaf from format 2 on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshDeserialize)]
 pub struct Notes {
     pub scope: Scope,
@@ -95,6 +100,9 @@ pub struct Notes {
     pub remarks: Remarks,
     /// The operation changed nothing and its key is still unused, so this leaf is no outcome and has no certificate.
     pub put_off: bool,
+    /// From format 3 on: the recoveries that the chains of its scope had come through.
+    #[borsh(skip)]
+    pub cuts: Option<Cuts>,
 }
 
 /// What few outcomes have.
@@ -131,7 +139,7 @@ pub struct Leaf {
 impl Leaf {
     /// Also that of its certificate.
     pub fn format(&self) -> u8 {
-        FORMATS[usize::from(self.notes.is_some())]
+        format_of(self.notes.as_ref())
     }
 
     pub fn is_put_off(&self) -> bool {
@@ -156,8 +164,7 @@ impl Leaf {
         holds: impl ExactSizeIterator<Item = (&'a Held<P>, PoolDigest)>,
         notes: Option<&Notes>,
     ) {
-        let format = FORMATS[usize::from(notes.is_some())];
-        bytes.push(format);
+        bytes.push(format_of(notes));
         append(bytes, author);
         append(bytes, key);
         bytes.extend_from_slice(&operation.0);
@@ -171,10 +178,11 @@ impl Leaf {
             bytes.extend_from_slice(&place);
             held.units.push(bytes);
         }
-        if let Some(Notes { scope, op, time_ms, remarks, put_off }) = notes {
+        if let Some(Notes { scope, op, time_ms, remarks, put_off, cuts }) = notes {
             append(bytes, &(scope, op));
             time_ms.push(bytes);
             append(bytes, &(remarks, put_off));
+            cuts.iter().for_each(|cuts| cuts.push(bytes));
         }
     }
 
@@ -182,7 +190,9 @@ impl Leaf {
         let (&format, mut rest) = bytes.split_first()?;
         let mut leaf = Leaf::deserialize(&mut rest).ok()?;
         if !rest.is_empty() {
-            leaf.notes = Some(Notes::deserialize(&mut rest).ok()?);
+            let notes = Notes::deserialize(&mut rest).ok()?;
+            let cuts = if format == FORMAT_WITH_CUTS { Some(Cuts::take(&mut rest)?) } else { None };
+            leaf.notes = Some(Notes { cuts, ..notes });
         }
         if !rest.is_empty() {
             leaf.notes.filter(|notes| notes.op == OpKind::Statement)?;

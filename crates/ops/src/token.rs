@@ -1,6 +1,6 @@
 //! Read tokens. A chain doesn't fork, so a height on it names a block, until a recovery cuts the chain short.
 
-use std::fmt::Write;
+use std::fmt::{self, Write};
 
 use chimera_types::{Hash, Height, LedgerId, Network, PartitionId};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,8 @@ pub struct Place {
 }
 
 /// The recoveries that had cut a place's chains short when it was named.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub struct Cuts {
     pub count: u8,
     /// A digest of their plans, which tells two recoveries from one backup apart.
@@ -56,6 +57,23 @@ impl Cuts {
         self.count == known.count && known.plans.starts_with(self.digest())
     }
 
+    /// Appends them to a leaf.
+    #[inline]
+    pub(crate) fn push(&self, bytes: &mut Vec<u8>) {
+        bytes.push(self.count);
+        if self.count > 0 {
+            bytes.extend_from_slice(self.digest());
+        }
+    }
+
+    /// Takes them from a leaf.
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Cuts> {
+        match *bytes.split_off_first()? {
+            0 => Some(Cuts::default()),
+            count => Cuts::with_digest(count, bytes.split_off(..size_of::<u64>())?),
+        }
+    }
+
     fn digest(&self) -> &[u8] {
         if self.is_short { &self.plans[..1] } else { &self.plans }
     }
@@ -77,6 +95,26 @@ impl Cuts {
     fn from_zeros(partition: &str, height: &str) -> Option<Cuts> {
         let zeros = |number: &str| number.len().checked_sub(number.trim_start_matches('0').len().max(1));
         Cuts::with_digest(zeros(height)?.checked_sub(1)?.try_into().ok()?, &[zeros(partition)?.try_into().ok()?])
+    }
+}
+
+impl fmt::Display for Cuts {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.count, const_hex::encode(self.digest()))
+    }
+}
+
+impl From<Cuts> for String {
+    fn from(cuts: Cuts) -> String {
+        cuts.to_string()
+    }
+}
+
+impl TryFrom<String> for Cuts {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Cuts, &'static str> {
+        Cuts::parse(&text).filter(|cuts| !cuts.is_short).ok_or("recoveries are a count and a digest")
     }
 }
 
@@ -107,7 +145,7 @@ impl Token {
         }
         self.0.extend(["-", ledger, "-", c.format(height)]);
         if cuts.count > 0 {
-            self.0.extend(["-", c.format(cuts.count), "-", &const_hex::encode(cuts.digest())]);
+            write!(self.0, "-{cuts}").expect("writing to memory cannot fail");
         }
         self
     }
@@ -123,7 +161,8 @@ impl Token {
     /// The ledgers of which this network has another charter than the token's author.
     pub fn rival_ledgers(&self, network: &Network) -> impl Iterator<Item = LedgerId> {
         let named = self.parts(network).into_iter().flatten().filter_map(parse_charter);
-        let is_rival = |(ledger, id): &(LedgerId, [u8; 4])| network.charter_id(*ledger).is_some_and(|own| !own.0.starts_with(id));
+        let is_rival =
+            |(ledger, id): &(LedgerId, [u8; 4])| network.charter_id(*ledger).is_some_and(|own| !own.0.starts_with(id));
         named.filter(is_rival).map(|(ledger, _)| ledger)
     }
 

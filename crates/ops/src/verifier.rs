@@ -220,10 +220,10 @@ fn leaf_in(
     require(height <= block_height && place.fits(network), "its place is not in this block's past")?;
     // Further places say where an operator's transfers arrived. Their heights are only the gateway's word.
     let is_arrival = |at: &Place| at.ledger == author.operator() && sent.iter().any(|sent| sent.to == at.partition);
+    // So are the recoveries, if the certificate's format has none.
+    let is_own = |at: &Place| *at == Place { cuts: certificate.cuts().unwrap_or(at.cuts), ..place };
     let names_place = |token: &Token| {
-        token
-            .answered_places(network)
-            .is_ok_and(|places| place == Place { cuts: place.cuts, ..places[0] } && places[1..].iter().all(is_arrival))
+        token.answered_places(network).is_ok_and(|places| is_own(&places[0]) && places[1..].iter().all(is_arrival))
     };
     require(outcome.token.as_ref().is_none_or(names_place), "the token names another block")?;
 
@@ -278,14 +278,14 @@ fn notes(outcome: &Outcome, certificate: &Certificate) -> Result<Option<Notes>, 
     let [time_ms, pruned_ms] = [outcome.time_ms, outcome.pruned_ms].map(|ms| Var(ms.unwrap_or(0)));
     let remarks =
         Remarks { pruned_ms, more: outcome.more.is_some(), unsettled: outcome.unsettled, terms: outcome.terms };
-    let operator = certificate.author.operator();
+    let (operator, cuts) = (certificate.author.operator(), certificate.cuts());
     match (certificate.scope, certificate.op) {
-        (None, None) if time_ms.0 == 0 && remarks == Remarks::default() => Ok(None),
+        (None, None) if time_ms.0 == 0 && cuts.is_none() && remarks == Remarks::default() => Ok(None),
         (Some(Scope::Own), _) if operator.is_none() => Err("an account's outcome needs every ledger"),
         (Some(scope), Some(op)) if !op.sender().may_be(operator) || (op.is_joint() && scope != Scope::All) => {
             Err("its author can have no such outcome")
         }
-        (Some(scope), Some(op)) => Ok(Some(Notes { scope, op, time_ms, remarks, put_off: false })),
+        (Some(scope), Some(op)) => Ok(Some(Notes { scope, op, time_ms, remarks, put_off: false, cuts })),
         _ => Err("it has fields that can't be proven"),
     }
 }

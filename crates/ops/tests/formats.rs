@@ -88,7 +88,14 @@ fn a_place_names_its_recoveries_and_one_of_any_release_is_understood() {
         assert_eq!(Token::new(&network, given.places(&network).unwrap()), written);
     }
     assert_eq!(token("2-all-412.77-charter-0a0b0c0d").places(&network), token("2-all-412").places(&network));
-    for damaged in ["77-charter-0a0b0c0d", "2-all-412.77-charter-0a", "2-all-412-1", "2-all-412-0-03", "2-all-412-1-0303", "2-all-412-256-03"] {
+    for damaged in [
+        "77-charter-0a0b0c0d",
+        "2-all-412.77-charter-0a",
+        "2-all-412-1",
+        "2-all-412-0-03",
+        "2-all-412-1-0303",
+        "2-all-412-256-03",
+    ] {
         assert!(token(damaged).places(&network).is_err(), "{damaged}");
     }
 }

@@ -44,7 +44,9 @@ impl Cases<'_> {
 
 pub fn cases(forge: &Forge) -> Vec<Value> {
     let mut cases = Cases { forge, list: Vec::new() };
-    for add in [marketplace, operators, authors, notes, tampered, quorums, chains, overlap, handovers, rivals] {
+    for add in
+        [marketplace, operators, authors, notes, tampered, quorums, chains, overlap, handovers, rivals, recoveries]
+    {
         add(&mut cases);
     }
     crate::parts::add_cases(&mut cases);
@@ -150,11 +152,45 @@ fn authors(cases: &mut Cases) {
     }
 }
 
+/// What a leaf of format 3 adds.
+fn recoveries(cases: &mut Cases) {
+    let (forge, once) = (cases.forge, Cuts::of(&chimera_types::Hash(std::array::from_fn(|at| at as u8))));
+    let after = |cuts| {
+        let (time_ms, remarks) = (codec::Var(1_700_000_000_000), Remarks::default());
+        let notes = Notes { scope: Scope::All, op: OpKind::Book, time_ms, remarks, put_off: false, cuts };
+        Record { notes: Some(notes), ..Record::bundle("order-81") }
+    };
+    let claiming = |record: &Record, cuts| {
+        let mut outcome = forge.certify(record);
+        let place = outcome.token.as_ref().unwrap().places(&forge.network).unwrap()[0];
+        outcome.token = Some(Token::new(&forge.network, [Place { cuts, ..place }]));
+        outcome
+    };
+    let (old, never, recovered) = (after(None), after(Some(Cuts::default())), after(Some(once)));
+    for (name, expect, record, claimed) in [
+        ("format 2: a token with a recovery", "valid", &old, once),
+        ("format 3: no recovery", "valid", &never, Cuts::default()),
+        ("format 3: a recovery", "valid", &recovered, once),
+        ("format 3: a token that invents a recovery", "invalid", &never, once),
+        ("format 3: a token that hides a recovery", "invalid", &recovered, Cuts::default()),
+    ] {
+        cases.add(name, expect, "none", &record.op, &claiming(record, claimed));
+    }
+    for (name, record, field, value) in [
+        ("format 3: an invented recovery in both", &never, "recoveries", json!(once)),
+        ("format 3: passed off as format 2", &never, "format", json!(2)),
+        ("format 2: recoveries added", &old, "recoveries", json!(once)),
+    ] {
+        cases.add(name, "invalid", "none", &record.op, &claiming(record, once))["outcome"]["certificate"][field] =
+            value;
+    }
+}
+
 /// What a leaf of format 2 adds.
 fn notes(cases: &mut Cases) {
     let forge = cases.forge;
     let noted = |record: &Record, scope, op, remarks| {
-        let notes = Notes { scope, op, time_ms: codec::Var(1_700_000_000_000), remarks, put_off: false };
+        let notes = Notes { scope, op, time_ms: codec::Var(1_700_000_000_000), remarks, put_off: false, cuts: None };
         Record { notes: Some(notes), ..record.clone() }
     };
     let op = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["a"], "count": 9,

@@ -240,7 +240,6 @@ impl Write {
         }
         let (receipts, proof) = (receipts.clone(), proof.clone());
         let passed_over = self.pulling.iter().flat_map(|pulling| &pulling.closed).copied().collect();
-        let (cuts, arrivals) = ((app.known_cuts(None), app.known_cuts(self.owner())), Vec::new());
         Certified {
             names,
             salt,
@@ -251,8 +250,7 @@ impl Write {
             proof,
             stamps,
             has_pulled,
-            cuts,
-            arrivals,
+            arrivals: Vec::new(),
             passed_over,
         }
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use chimera_ops::{Outcome, Place, Reason, Tally, Token};
+use chimera_ops::{Outcome, Reason, Tally, Token};
 use chimera_types::{Hash, Network};
 
 use super::api::Api;
@@ -95,14 +95,10 @@ impl Renderer {
 
     /// The outcome, with all of its certificate but the proof.
     fn outcome(certified: &Certified, network: &Network) -> Outcome {
-        let Certified { names, salt, assurance, receipts, entry, command, cuts, arrivals, passed_over, .. } = certified;
+        let Certified { names, salt, assurance, receipts, entry, command, arrivals, passed_over, .. } = certified;
         let receipt = receipts.receipt(*entry, *command).expect("the batcher saw that the entry had effect");
-        let partition = receipt.partition;
         let mut outcome = receipt.outcome_with(network, names, *salt, *assurance, None);
-        let ledger = outcome.certificate.as_ref().and_then(|certificate| certificate.scope());
-        let cuts = if ledger.is_none() { cuts.0 } else { cuts.1 };
-        let place = outcome.height.map(|height| Place { partition, ledger, height, cuts });
-        outcome.token = place.map(|place| Token::new(network, [place].iter().chain(arrivals).copied()));
+        outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
         if outcome.reason.is_some_and(Reason::can_be_pulled_for) {
             outcome.passed_over = passed_over.iter().map(|&source| network.partition_name(source).into()).collect();
         }

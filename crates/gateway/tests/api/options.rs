@@ -6,7 +6,8 @@ use crate::cluster::*;
 use crate::pulls::with_rooms_at_home;
 
 fn stock(cluster: &Cluster, pool: &str, partition: &str) {
-    let op = json!({"op": "stock", "key": pool, "ledger": "hotel", "pool": pool, "units": "0-999", "partition": partition});
+    let op =
+        json!({"op": "stock", "key": pool, "ledger": "hotel", "pool": pool, "units": "0-999", "partition": partition});
     cluster.commit(HOTEL, &op);
 }
 
@@ -33,7 +34,9 @@ fn two_gateways_that_count_on_one_unit_both_get_their_first_option() {
     cluster.await_ready("second");
     // Each of them finds the unit free that the other has pulled.
     let book = |gateway: &str| {
-        let got = |turn| at(&cluster.post(gateway, ACCOUNT, &trip(&format!("{gateway}{turn}"), &["room", "near"])), "/holds/1/pool");
+        let got = |turn| {
+            at(&cluster.post(gateway, ACCOUNT, &trip(&format!("{gateway}{turn}"), &["room", "near"])), "/holds/1/pool")
+        };
         (0..40).filter(|turn| is_right_unless_slow(|| got(*turn) == "room")).count()
     };
     let rooms = std::thread::scope(|scope| {
@@ -47,10 +50,12 @@ fn two_gateways_that_count_on_one_unit_both_get_their_first_option() {
 fn an_option_after_one_that_has_reached_its_cap_is_pulled_too() {
     let cluster = with_rooms_at_home("0-999", json!({"shared": true}));
     ["capped", "near"].into_iter().for_each(|pool| stock(&cluster, pool, SHARED));
-    let cap = json!({"op": "set_rules", "key": "c", "ledger": "hotel", "pools": ["capped"], "rules": {"max_per_account": 1}});
+    let cap =
+        json!({"op": "set_rules", "key": "c", "ledger": "hotel", "pools": ["capped"], "rules": {"max_per_account": 1}});
     cluster.commit(HOTEL, &cap);
     cluster.commit(ACCOUNT, &trip("all of the cap", &["capped"]));
     let mut keys = (0..).map(|number| format!("k{number}"));
-    let mut got = || at(&cluster.commit(ACCOUNT, &trip(&keys.next().unwrap(), &["capped", "room", "near"])), "/holds/1/pool");
+    let mut got =
+        || at(&cluster.commit(ACCOUNT, &trip(&keys.next().unwrap(), &["capped", "room", "near"])), "/holds/1/pool");
     eventually("a room comes from the base chain", || is_right_unless_slow(|| got() == "room"));
 }

@@ -114,9 +114,13 @@ fn a_pulled_unit_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
     await_error(&cluster, ACCOUNT, &bundle("later"), "unauthorized");
     // The move is executed long before it is decided, and so before the unit can arrive.
     cluster.set_round_trip_to_r(400.0);
+    let mut keys = 0..;
     let is_far = || {
-        let began = Instant::now();
-        cluster.post("gateway", RAIL, &json!({"op": "read_pool", "partition": "rail", "ledger": "rail", "pool": "seat"}));
+        let (began, key) = (Instant::now(), format!("far {}", keys.next().unwrap()));
+        cluster.commit(
+            RAIL,
+            &json!({"op": "stock", "key": key, "ledger": "rail", "pool": key, "units": "0", "partition": "rail"}),
+        );
         began.elapsed().as_millis() >= 400
     };
     eventually("rail is far", is_far);

@@ -393,6 +393,7 @@ impl Inventory {
             run.footprint.other += REMEMBERED_BYTES;
         }
         self.scratch.meter.begin_batch(&batch.head.author, run.is_new, work);
+        run.leaves.cuts = run.rules.proves_recoveries().then(|| self.cuts_in(run.draft, batch.owner));
         let height = run.draft.height;
         if batch.owner.is_none() {
             let book = &self.book.state.summary;

@@ -8,7 +8,8 @@ use crate::policy::outage::Outage;
 use crate::policy::rewinds::{Beginning, note_time};
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark};
-use crate::state::side::Unsettled;
+use crate::state::side::{Side, Unsettled};
+use crate::state::track::Track;
 
 pub struct Place {
     /// One for each of the block's links.
@@ -121,13 +122,10 @@ impl Inventory {
         let can_be_voided = self.sides.len() > 1;
         for (part, link) in place.parts.iter().zip(&draft.links) {
             let before = &self.sides[part.slot].start().summary;
-            let (rewinds, opens) = (before.rewinds.len(), before.set.id.is_unknown());
+            let (rewinds, beginning) =
+                (before.rewinds.len(), self.sides[part.slot].beginning_with(link, draft.time_ms));
             let side = &mut self.sides[part.slot].state;
-            let (epoch, time_ms, beginning) = (link.set.epoch, draft.time_ms, &mut side.summary.beginning);
-            if opens && epoch > 0 && side.summary.rules.records_epoch_of_opening() {
-                *beginning = Beginning { epoch, time_ms, earliest_ms: time_ms };
-            }
-            beginning.earliest_ms = beginning.earliest_ms.min(time_ms);
+            side.summary.beginning = beginning;
             let is_cut = side.summary.rewinds.len() > rewinds;
             if side.summary.rules.recovery_records_times() {
                 note_time(&mut side.summary.pauses, draft.time_ms, is_cut);
@@ -201,5 +199,16 @@ impl Inventory {
         let is_joint = links.len() == self.sides.len();
         let consent = parents().map(|parent| parent.summary.v2.consent).min().filter(|_| is_joint);
         inherited.max(consent).unwrap_or(0)
+    }
+}
+
+impl Track<Side> {
+    /// How the side has begun, once it has the block in hand.
+    pub(crate) fn beginning_with(&self, link: &Link, time_ms: u64) -> Beginning {
+        let (epoch, summary) = (link.set.epoch, &self.state.summary);
+        match self.start().summary.set.id.is_unknown() && epoch > 0 && summary.rules.records_epoch_of_opening() {
+            true => Beginning { epoch, time_ms, earliest_ms: time_ms },
+            false => Beginning { earliest_ms: summary.beginning.earliest_ms.min(time_ms), ..summary.beginning },
+        }
     }
 }

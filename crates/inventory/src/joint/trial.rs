@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Held, Units};
 use chimera_ops::wire::{Bundle, PoolDigest, PoolRef, Want};
+use chimera_ops::{Held, Units};
 use chimera_types::LedgerId;
 
 use crate::joint::headroom::Headrooms;
@@ -72,7 +72,10 @@ pub fn choose(
     };
     taken?;
     let chosen = answer.holds.chunk_by(|one, other| one.leg == other.leg).map(|holds| {
-        (option_of(holds, bundle, &numbers).expect("a leg's holds are those of one of its options"), holds[0].units.clone())
+        (
+            option_of(holds, bundle, &numbers).expect("a leg's holds are those of one of its options"),
+            holds[0].units.clone(),
+        )
     });
     Ok(chosen.collect())
 }

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use chimera_ops::{Cuts, Place};
-use chimera_types::{Draft, Hash, Header, Height, LedgerId, PartitionId, SetId, Sets};
+use chimera_types::{Draft, Hash, Header, Height, LedgerId, Link, PartitionId, SetId, Sets};
 
 use crate::inventory::Inventory;
-use crate::policy::rewinds::{Cut, Pause, Tail, timed};
+use crate::policy::rewinds::{Beginning, Cut, Pause, Tail, timed};
 use crate::state::side::SideSummary;
 
 /// What recoveries have done to a token's place.
@@ -37,6 +37,11 @@ fn sum<'a>(cuts: impl Iterator<Item = &'a Cut>) -> Cuts {
     cuts.map(|cut| Cuts::of(&cut.plan)).fold(Cuts::default(), Cuts::and)
 }
 
+/// A side that may have had an earlier opening counts as cut before its first block.
+fn opening_cut(ledger: LedgerId, Beginning { epoch, time_ms, .. }: Beginning) -> Cuts {
+    if epoch > 0 { Cuts::of(&Hash::of("chimera/5/opening", &(ledger, epoch, time_ms))) } else { Cuts::default() }
+}
+
 impl Inventory {
     fn chains(&self, ledger: Option<LedgerId>) -> impl Iterator<Item = LedgerId> {
         self.sides.iter().map(|side| side.state.ledger).filter(move |&own| ledger.is_none_or(|one| one == own))
@@ -60,10 +65,19 @@ impl Inventory {
         self.side(ledger)?.decided().summary.tails.get(&cut.plan)
     }
 
-    /// A side that may have had an earlier opening counts as cut before its first block.
     fn opening(&self, ledger: LedgerId) -> Cuts {
-        let own = self.side(ledger).map(|side| side.state.summary.beginning).filter(|own| own.epoch > 0);
-        own.map(|own| Cuts::of(&Hash::of("chimera/5/opening", &(ledger, own.epoch, own.time_ms)))).unwrap_or_default()
+        self.side(ledger).map(|side| opening_cut(ledger, side.state.summary.beginning)).unwrap_or_default()
+    }
+
+    /// What [`Inventory::known_cuts`] will be once the block in hand is decided.
+    pub(crate) fn cuts_in(&self, draft: &Draft, ledger: Option<LedgerId>) -> Cuts {
+        let of_side = |link: &Link| {
+            let side = self.side(link.set.ledger)?;
+            let opening = opening_cut(link.set.ledger, side.beginning_with(link, draft.time_ms));
+            Some(sum(side.state.summary.rewinds.iter()).and(opening))
+        };
+        let links = draft.links.iter().filter(|link| ledger.is_none_or(|own| own == link.set.ledger));
+        links.filter_map(of_side).fold(Cuts::default(), Cuts::and)
     }
 
     pub fn has_been_cut(&self) -> bool {

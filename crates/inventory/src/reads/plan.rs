@@ -50,7 +50,8 @@ pub fn plan(
     attempt: usize,
 ) -> Result<Plan, Reason> {
     let nearest = plan_nearest(bundle, (own, headrooms), others, attempt)?;
-    let first = (bundle.has_alternatives() && !others.is_empty()).then(|| first_available(bundle, (own, headrooms), others));
+    let first =
+        (bundle.has_alternatives() && !others.is_empty()).then(|| first_available(bundle, (own, headrooms), others));
     let in_order =
         first.filter(|first| first != own).map(|first| plan_nearest(bundle, (&first, headrooms), others, attempt));
     Ok(in_order.and_then(Result::ok).unwrap_or(nearest))

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, Leaf, Notes, OpKind, Reason, Receipt, Scope, Verdict};
+use chimera_ops::{Author, Cuts, Leaf, Notes, OpKind, Reason, Receipt, Scope, Verdict};
 use chimera_types::merkle::{self, Tree};
 use chimera_types::{Hash, Header, Height, LedgerId, PartitionId, Results, Rules};
 
@@ -232,6 +232,8 @@ pub(crate) struct Subject<'a> {
 pub(crate) struct Leaves {
     keep: bool,
     has_notes: bool,
+    /// The [`Notes::cuts`] of the batch in hand.
+    pub cuts: Option<Cuts>,
     pub hashes: Vec<Hash>,
     leaves: Pages,
     entries: Vec<Placed>,
@@ -248,6 +250,7 @@ impl Leaves {
         Leaves {
             keep,
             has_notes: rules.dates_outcomes(),
+            cuts: None,
             hashes: Vec::with_capacity(leaves),
             leaves: Pages::expecting(leaves),
             entries: Vec::with_capacity(entries),
@@ -308,7 +311,8 @@ impl Leaves {
         put_off: bool,
     ) {
         let scope = if op.is_joint() { Scope::All } else { Scope::Own };
-        let notes = Notes { scope, op, time_ms: answer.time_ms, remarks: answer.trailer.remarks, put_off };
+        let notes =
+            Notes { scope, op, time_ms: answer.time_ms, remarks: answer.trailer.remarks, put_off, cuts: self.cuts };
         let holds = answer.holds.iter().map(|held| (held, digest(held.ledger, held.pool.0 as u32)));
         let (command, notes) = ((author, key, operation), self.has_notes.then_some(&notes));
         let place = (height, answer.index);

@@ -136,7 +136,10 @@ impl Side {
             return self.check_opening(partition, Some(account));
         }
         let is_suspended = self.summary.authority.accounts.get(account).is_none_or(|own| own.suspended);
-        first_refusal([(self.disallowed(partition).is_some(), Reason::NotAllowed), (is_suspended, Reason::AccountSuspended)])
+        first_refusal([
+            (self.disallowed(partition).is_some(), Reason::NotAllowed),
+            (is_suspended, Reason::AccountSuspended),
+        ])
     }
 
     /// Tells an open side of an account, and from now on of its changes. After a recovery it may be one that the base chain

@@ -203,6 +203,17 @@ fn a_ledger_opens_nothing_with_one_that_it_does_not_allow() {
 }
 
 #[test]
+fn a_base_chain_says_whether_it_would_open_a_side_and_opens_none() {
+    let mut market = Market::new();
+    assert_eq!(market.pull_to(pair(), AIR, acme(), Ask::Consent), None);
+    market.by("air", json!({"op": "suspend_account", "account": ACCOUNT, "suspended": true}));
+    assert_eq!(market.pull_to(pair(), AIR, acme(), Ask::Consent), Some(Reason::AccountSuspended));
+    market.by("air", json!({"op": "leave_partner", "partner": "rail"}));
+    assert_eq!(market.pull_to(pair(), AIR, rival(), Ask::Consent), Some(Reason::NotAllowed));
+    assert_eq!(market.sides(AIR), []);
+}
+
+#[test]
 fn a_number_and_a_name_keep_their_meaning_for_a_ledger_that_has_allowed_them() {
     let charter = |name: &str, ledger: LedgerId, min_margin| {
         let set = ValidatorSet { id: SetId { ledger, epoch: 0 }, min_margin, ..(*NETWORK.ledger(HOTEL).set).clone() };

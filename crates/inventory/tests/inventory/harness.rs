@@ -304,6 +304,8 @@ impl Chain {
         let outcome: Outcome = serde_json::from_str(&serde_json::to_string(&outcome).unwrap()).unwrap();
         if outcome.is_final() {
             verify(&outcome, Some(&operation(op.clone())), &self.sets).unwrap();
+            let certificate = outcome.certificate.as_ref().unwrap();
+            assert!(certificate.cuts().is_none_or(|cuts| cuts == self.app.known_cuts(certificate.scope())));
         }
         outcome
     }

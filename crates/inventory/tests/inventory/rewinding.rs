@@ -3,6 +3,7 @@
 use chimera_inventory::{Audience, Fate, Repair, Tail};
 use chimera_ops::{Cuts, Feed, FeedCursor, Place, Reason, Token};
 use chimera_types::*;
+use serde_json::json;
 
 use crate::amending::repair_all;
 use crate::harness::*;
@@ -177,6 +178,17 @@ fn only_places_from_before_a_recovery_and_beyond_its_last_kept_block_are_lost() 
             assert_eq!(lost, [ledger != Some(RAIL), false, false]);
         }
     }
+}
+
+#[test]
+fn a_certificate_proves_the_recoveries_of_its_own_chains() {
+    let mut world = recovered_by(&[7], 0);
+    let outcomes = [("hotel", "room"), ("rail", "seat")].map(|(ledger, pool)| {
+        world.send(json!({"op": "withdraw", "key": "w", "ledger": ledger, "pools": [pool], "count": 1, "partition": "hotel+rail"}))
+    });
+    let once = Some(Cuts::of(&Hash([7; 32])));
+    assert_eq!(outcomes.map(|outcome| outcome.certificate.unwrap().recoveries), [once, None]);
+    assert_eq!(world.send(trip("after", 1)).certificate.unwrap().recoveries, once);
 }
 
 /// One backup, recovered so much later by plans whose digests consist of these bytes.

@@ -1,8 +1,13 @@
-//! How rules 5 carry out a recovery's lists.
+//! How rules 5 carry out a recovery's lists, and how rules 6 prove recoveries.
 
 use super::Rules;
 
 impl Rules {
+    /// A leaf names the recoveries that its chains have come through. Before, that part of a token was its gateway's word.
+    pub fn proves_recoveries(self) -> bool {
+        self >= Rules::V6
+    }
+
     /// Orders to revoke wait for the lost changes of kept bookings, which may have left their pools by then.
     pub fn revokes_after_lost_changes(self) -> bool {
         self >= Rules::V5
