@@ -7,9 +7,7 @@ use std::time::Instant;
 
 use chimera_inventory::Receipts;
 use chimera_ops::wire::Key;
-use chimera_ops::{
-    Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Reason, Salt, Status, Tally, Token,
-};
+use chimera_ops::{Assurance, Hold, OpError, Operation, Outcome, Place, PoolNames, Reason, Salt, Status, Tally, Token};
 use chimera_types::{Height, Network, PartitionId, Proof};
 use parking_lot::Mutex;
 use tokio::sync::Notify;

@@ -61,7 +61,7 @@ impl Certificate {
 
     /// The recoveries that it claims, unless its format has none.
     pub fn cuts(&self) -> Option<Cuts> {
-        self.recoveries.or((self.format == FORMAT_WITH_CUTS.into()).then(Cuts::default))
+        self.recoveries.or((self.format == u32::from(FORMAT_WITH_CUTS)).then(Cuts::default))
     }
 
     /// The block that the certificate claims, unverified.

@@ -134,7 +134,8 @@ impl PullTask {
     fn objection(&self, ledger: LedgerId, context: &Context) -> Option<Reason> {
         let app = context.replica.app();
         let is_suspended = app.read_account(ledger, &self.write.account(context)).is_some_and(|own| own.suspended);
-        let seen = app.disallowed(self.home).map(|_| Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
+        let seen =
+            app.disallowed(self.home).map(|_| Reason::NotAllowed).or(is_suspended.then_some(Reason::AccountSuspended));
         self.consent(ledger).and_then(Result::err).or(seen).filter(|_| !self.is_introduced_by(ledger, context))
     }
 

@@ -71,7 +71,8 @@ impl PullTask {
             })
         });
         let capped = capped.flatten().unwrap_or_default();
-        let is_due = capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool))));
+        let is_due =
+            capped.iter().any(|(&ledger, pools)| pools.iter().any(|&(pool, _)| !counted.contains_key(&(ledger, pool))));
         if is_due {
             self.ask_for_quota((capped, limiting), Step::Forecast, peers, context);
         }

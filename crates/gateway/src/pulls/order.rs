@@ -51,7 +51,8 @@ impl PullTask {
         if !self.bundle().has_alternatives() || self.advice().ruled_out.is_empty() {
             return true;
         }
-        let (app, account, forecast) = (context.replica.app(), &self.write.account(context), self.pulling().forecast.clone());
+        let (app, account, forecast) =
+            (context.replica.app(), &self.write.account(context), self.pulling().forecast.clone());
         let counted = forecast.clone().unwrap_or_else(|| self.pulling().holdings.clone());
         let headrooms = app.headrooms(account, self.bundle(), &counted);
         let Some(ranks) = ranks(self.bundle(), (own, &headrooms), pullable) else { return true };
@@ -66,7 +67,8 @@ impl PullTask {
                 let (earlier, possible) = (keep_first(self.bundle(), own.to_vec(), count), self.round.possible.clone());
                 // Nothing is recalled for an option that a rule or a cap would bar.
                 if self.fetch_policies(|_| true, context)
-                    || (forecast.is_some() && self.counts_first((&earlier, pullable), (&counted, &headrooms), peers, context))
+                    || (forecast.is_some()
+                        && self.counts_first((&earlier, pullable), (&counted, &headrooms), peers, context))
                     || self.prove_lack((earlier, &headrooms), pullable, context).is_none()
                 {
                     return false;

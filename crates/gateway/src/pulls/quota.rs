@@ -30,7 +30,9 @@ impl PullTask {
         }
         let headrooms = self.headrooms(context);
         match context.replica.app().capped_pools(account, self.bundle(), &headrooms) {
-            Some(capped) if !(capped.is_empty() && headrooms.caps.is_empty() || self.would_pass_over(&headrooms, context)) => {
+            Some(capped)
+                if !(capped.is_empty() && headrooms.caps.is_empty() || self.would_pass_over(&headrooms, context)) =>
+            {
                 self.ask_for_quota((capped, &headrooms), Step::BookWithQuota, peers, context)
             }
             _ => self.seek_units(peers, context),

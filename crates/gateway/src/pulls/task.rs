@@ -378,7 +378,7 @@ impl PullTask {
             Ask::Tally(_) => Step::HearTally(ledger, ticket),
             Ask::Recall(..) | Ask::RecallSome(..) => Step::HearRecall(ledger, ticket),
             Ask::Aliases(_) => return,
-            Ask::Consent => return _ = self.round.consents.insert(ledger, ticket),
+            Ask::Consent => return self.round.consents.extend([(ledger, ticket)]),
         };
         // All sources are asked before any is waited for.
         let asks = self.steps.iter().rev().take_while(|(_, step)| matches!(step, Step::Ask(..))).count();

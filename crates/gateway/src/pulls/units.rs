@@ -203,7 +203,8 @@ impl PullTask {
         context: &mut Context,
     ) {
         let headrooms = self.headrooms(context);
-        let Some(Lack { own, possible, surveyed, is_left_to_block }) = self.prove_lack((own, &headrooms), pullable, context)
+        let Some(Lack { own, possible, surveyed, is_left_to_block }) =
+            self.prove_lack((own, &headrooms), pullable, context)
         else {
             return;
         };
@@ -212,7 +213,8 @@ impl PullTask {
             && plan(self.bundle(), (&own, &Headrooms::default()), &possible, 0) != Err(Reason::SoldOut);
         let (app, account) = (context.replica.app(), &self.write.account(context));
         let short_leg = if is_left_to_block || is_capped { None } else { short_leg(self.bundle(), &own, &possible) };
-        let grounds = Some(Grounds { short_leg, ..app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)) });
+        let grounds =
+            Some(Grounds { short_leg, ..app.grounds(account, self.bundle(), is_capped.then_some(&headrooms)) });
         self.advise(false);
         self.bundle().advice.iter_mut().for_each(|advice| advice.grounds = grounds.clone());
     }

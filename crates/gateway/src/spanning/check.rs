@@ -148,7 +148,12 @@ async fn allows_partners(span: &Span, (ledger, home): (LedgerId, PartitionId)) -
     }
 }
 
-async fn look(span: &Span, (ledger, home): (LedgerId, PartitionId), group: Group, since: Instant) -> Answered<Findings> {
+async fn look(
+    span: &Span,
+    (ledger, home): (LedgerId, PartitionId),
+    group: Group,
+    since: Instant,
+) -> Answered<Findings> {
     let (shared, base) = (span.shared(), span.network.base_chain(ledger));
     let (options, pools) = (Arc::<[_]>::from(group.options), Arc::new(group.pools));
     let site = |partition| Site { ledger, partition, home };

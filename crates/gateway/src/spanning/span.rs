@@ -79,7 +79,8 @@ impl Span {
             (router.shared().network(), Instant::now() + Duration::from_millis(request.wait_ms()));
         let places = request.places(&network)?;
         let cited = places.iter().filter(|one| one.height > 0).map(|one| one.partition).collect();
-        let mut lacking = BTreeSet::from_iter(places.iter().map(|one| one.partition).filter(|&one| !network.knows(one)));
+        let mut lacking =
+            BTreeSet::from_iter(places.iter().map(|one| one.partition).filter(|&one| !network.knows(one)));
         let mut named = Vec::new();
         request.after.retain(|after| {
             let After::Token(token) = after else { return true };

@@ -128,7 +128,8 @@ impl Site {
                 .extend(rules.max_per_account.map(|_| (*digest, all.iter().copied().filter(knows_account).collect())));
             sources.extend(rules.shared.then_some((*digest, all)));
         }
-        let suspects = BTreeSet::from_iter(holders.iter().copied().filter(|&one| view.shared.health.is_turned_away_from(one)));
+        let suspects =
+            BTreeSet::from_iter(holders.iter().copied().filter(|&one| view.shared.health.is_turned_away_from(one)));
         holders.retain(|&holder| match holder.is_opened() {
             true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
             false => !suspects.contains(&holder),
