@@ -331,7 +331,7 @@ impl Market<'_> {
                 drawn.inspect_err(|_| market.undo_to(before))
             },
         )?;
-        self.end_claims(&answer.holds);
+        self.end_claims(bundle, &answer.holds);
         self.count(permissions.account, &answer.holds, u64::saturating_add);
         self.count(permissions.account, counted, u64::saturating_sub);
         Ok(())
@@ -360,7 +360,7 @@ impl Market<'_> {
         let counted = self.counted(old.ordinal, old.holds());
         let replaced = Replaced { holds: old.holds(), counted: &counted, stands: true };
         let added = self.take_within_caps(permissions, (bundle, numbers), replaced, answer, choose)?;
-        self.end_claims(&added);
+        self.end_claims(bundle, &added);
         added.iter().for_each(|held| self.pools_mut(held.ledger).change(held.pool.0 as u32, Change::Take, &held.units));
         self.count(permissions.account, &added, u64::saturating_add);
         Ok(())

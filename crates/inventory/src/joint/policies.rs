@@ -149,14 +149,19 @@ impl Market<'_> {
         claimed
     }
 
-    /// A booking has taken these units. Whatever their claims, they have not been pulled in vain.
+    /// A booking has taken these units. Whatever their claims, they have not been pulled in vain. If some were a junior
+    /// booking's, that one gets those which this one has pulled.
     #[inline]
-    pub fn end_claims(&mut self, holds: &[Held<Var>]) {
+    pub fn end_claims(&mut self, bundle: &Bundle, holds: &[Held<Var>]) {
+        let seniority = bundle.advice.as_ref().and_then(|advice| advice.seniority);
+        let seniority = seniority.filter(|_| self.book.summary.rules.served_bookings_waive_claims());
         for side in self.sides.iter_mut().map(|side| &mut side.state) {
             let pulls = &mut side.summary.v2.pulls;
             if pulls.has_claims() {
                 for held in holds.iter().filter(|held| held.ledger == side.ledger) {
                     held.units.iter().for_each(|unit| _ = pulls.remove((held.pool.0 as u32, unit)));
+                    let seen = seniority.map_or(0, |own| pulls.waive(held.pool.0 as u32, own));
+                    side.pools.work += (seen / RUNS_PER_WORK) as u64;
                 }
             }
         }

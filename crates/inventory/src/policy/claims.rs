@@ -146,6 +146,20 @@ impl Pulls {
         (claims().filter(|(_, claim)| bars(claim)).map(|(&(_, unit), _)| unit).collect(), claims().count())
     }
 
+    /// A booking has been served, so the units of a pool that it has pulled and not taken wait no longer. Returns how many
+    /// claims it looked at.
+    pub fn waive(&mut self, pool: u32, own: Seniority) -> usize {
+        let mut seen = 0;
+        for Generation { claims, .. } in &mut self.generations {
+            let all = claims.range((pool, 0)..=(pool, u16::MAX)).inspect(|_| seen += 1);
+            let left = all.filter(|(_, (claim, _))| claim.seniority == own);
+            for (place, claim) in Vec::from_iter(left.map(|(&place, (claim, _))| (place, claim.clone()))) {
+                claims.insert_mut(place, (claim, 0));
+            }
+        }
+        seen
+    }
+
     /// The claim with which a unit leaves.
     pub fn claim_leaving(&mut self, place: (u32, u16), (puller, seniority): (Puller, Seniority)) -> Claim {
         let mut pullers = self.remove(place).map(|claim| claim.pullers).unwrap_or_default();

@@ -352,6 +352,25 @@ fn a_block_passes_over_a_shared_option_only_once_its_gateway_has_ruled_that_out(
 }
 
 #[test]
+fn a_booking_that_takes_a_juniors_unit_leaves_it_its_own() {
+    let mut world = shared_world();
+    let since_ms = now(&mut world);
+    let (senior, junior) = (since_ms - 1, since_ms);
+    for (key, since_ms) in [("junior", junior), ("senior", senior)] {
+        assert_eq!(send(&mut world, "hotel+rail", pull(key, "air+hotel", since_ms, any_rooms(1))), None);
+    }
+    let chain = world.chain("air+hotel");
+    let commands = [("senior", senior), ("junior", junior)].map(|(key, since_ms)| {
+        let (key, mut bundle) = compile(&rooms_by_air(key, 1));
+        let seniority = Some(Seniority { since_ms, lot: 0 });
+        bundle.advice = Some(Advice { seniority, ..Advice::first(&bundle) }.into());
+        Command { key, body: Body::Book(bundle) }
+    });
+    chain.commit(vec![batch(chain, &commands)]);
+    assert_eq!(["senior", "junior"].map(|key| chain.state(key)), [BookingState::Booked; 2]);
+}
+
+#[test]
 fn a_replacement_does_not_count_on_its_units_of_a_retired_pool() {
     let mut world = shared_world();
     world.stock("hotel", "old", "0-0", "air+hotel");

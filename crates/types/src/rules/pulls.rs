@@ -14,6 +14,12 @@ impl Rules {
         self >= Rules::V6
     }
 
+    /// The units that a booking has pulled wait for it only until it is served. Before, one that had taken a junior's unit
+    /// kept its own from that booking, and from all later ones, for a second.
+    pub fn served_bookings_waive_claims(self) -> bool {
+        self >= Rules::V6
+    }
+
     /// A booking's advice can have it put off, in place of passing over an option whose units may be elsewhere. Before, it
     /// got a later option if another booking had taken the units that it counted on.
     pub fn keeps_options_in_order(self) -> bool {
