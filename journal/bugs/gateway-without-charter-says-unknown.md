@@ -16,7 +16,7 @@ Only the client can know more, and one that has verified the booking has that ch
 
 **What no fix can reach.** A plain HTTP request that names nothing, for the reason above. A request that has 64 entries in `after` already has no room for the token.
 
-**Still open.** The token names a ledger only by its number, so a gateway with another charter of that number still says `unknown`. The manual forbids two such charters at one marketplace. A fix needs the charter's id in the token, which older gateways would refuse, and none was tried. `known-issues/scripts/other-charter-of-number-says-unknown` shows it.
+**A rival charter.** In 0.5.0 the token named a ledger only by its number, so a gateway with another charter of that number still said `unknown`. It now has four bytes of the charter's id too, and such a gateway treats that base chain as one that it lacks. Four are enough, since the clash is an accident: a gateway that wants to lie can. That adds about 20 bytes for each such ledger. The test is `nor_that_of_one_with_another_charter_of_that_number`.
 
 ## A gateway on an empty disk, after a removal
 

@@ -1,11 +1,12 @@
-# A later option went before an earlier one that needed a pull (partly mended)
+# A later option went before an earlier one that needed a pull
 
 - **Found by** a model that compared the manual's pages. The guarantees promise the first available option.
-- **Cause.** A gateway sent any booking that fitted in place, and its plan preferred options that need no pull.
-- **Fix.** A booking is sent at once only if it needs nothing after its first option with a shared pool. Otherwise the gateway looks at the holders, and pulls the first option that it finds available.
-- **Still open.** A later option is taken if the earlier one's source is silent, its units need a recall, four rounds have failed to pull it, or another booking takes it between the look and the block.
-  - Waiting in the first case would let a dark ledger stop bookings that have a free option in place.
-  - The last needs a block to put such a booking off, and so a new field of advice that says which options its gateway has ruled out. That was not built.
-- **Tests.** `the_first_option_is_taken_wherever_its_units_lie`, `an_earlier_option_beyond_a_cap_is_not_pulled` and `an_earlier_option_is_pulled_although_a_later_one_is_in_place`.
-  `the_first_option_is_taken_even_if_its_units_need_a_recall` is expected to fail.
-- **Cost.** Such a booking waits for a pull where it once didn't. One whose first option is sold out, or unknown in its partition, visits the holders' threads first, with no round trip. It then queues for room like any new booking.
+- **First cause.** A gateway sent any booking that fitted in place, and its plan preferred options that need no pull. Since 0.5.0 a booking is sent at once only if it needs nothing after its first option with a shared pool.
+- **What that left.** The gateway went by what its mirrors showed as pullable. So with no fault a booking got a later option if the earlier one's units needed a recall, were on their way, or were taken by another booking between the look and the block. It also did after four rounds, and after an option that a cap barred.
+- **Fix.** There are two halves.
+  - To pass over a shared option is to refuse the booking that has only the earlier options. So the gateway bars the later ones, and runs the very code of a refusal, with its fresh reads, surveys, waits and recalls (`pulls/order.rs`).
+  - From rules 6 on, the advice says how many options of each leg are ruled out. A block puts off a booking that would pass over any other whose units may be elsewhere.
+- **Weighed and not built.** The block could bar the later options, in place of checking its choice afterwards. But then a rule that comes into force meanwhile would refuse a booking that a later option serves.
+- **Limit.** A booking insists on the order for 3 s, which is how long a round waits for any source. That replaces the limit of four rounds. Without a limit, a silent source or a spent budget would stop bookings that have a free option in place. A gateway that doesn't follow the base chain, or hasn't yet heard that a pool is shared, doesn't insist.
+- **Cost.** A booking whose first option is shared and sold out, or unknown in its partition, takes a round trip for fresh reads. Beside a holder that its gateway doesn't follow it waits for an inquiry, of which one leaves every 250 ms.
+- **Tests.** `the_first_option_is_taken_even_if_its_units_need_a_recall`, `a_block_passes_over_a_shared_option_only_once_its_gateway_has_ruled_that_out`, and `gateway/tests/api/options.rs`.
