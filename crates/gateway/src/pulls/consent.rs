@@ -23,24 +23,22 @@ impl PullTask {
     pub(super) fn lay_out_checks(&mut self, strangers: &[(PartitionId, LedgerId)], context: &Context) {
         let (shared, members) = (context.shared, context.ledgers());
         let bases = Vec::from_iter(members.iter().map(|&ledger| (context.network.base_chain(ledger), ledger)));
-        let mut unused =
-            Vec::from_iter(strangers.iter().filter(|(_, ledger)| !self.is_introduced_by(*ledger, context)));
+        let unused = Vec::from_iter(strangers.iter().filter(|(_, ledger)| !self.is_introduced_by(*ledger, context)));
         // A gateway can neither declare a member that it doesn't follow, nor see its validators.
-        if !bases.iter().all(|&(base, _)| shared.runs(base)) {
-            unused.clear();
-        }
-        // Only a ledger's operator is shown its partners. Any other gateway asks.
-        let is_foreign = |(_, own): &&(PartitionId, LedgerId)| shared.authority.signers.get(&Some(*own)).is_none();
-        let asked = Vec::from_iter(unused.iter().copied().filter(is_foreign).copied());
-        for &(base, ledger) in &asked {
+        let follows_all = bases.iter().all(|&(base, _)| shared.runs(base));
+        // Only a ledger's operator is shown its partners' charters. Any other gateway asks its validators.
+        for &&(base, ledger) in
+            unused.iter().filter(|(_, own)| follows_all && shared.authority.signers.get(&Some(*own)).is_none())
+        {
             for &member in members.iter().filter(|&&member| context.network.charter_id(member).is_some()) {
                 shared.own_ledgers.want_declared_at(ledger);
                 self.round.charters.insert([ledger, member], shared.appeals.lodge(base, Claim::Charter(member)));
             }
-            self.steps.push((base, Step::AwaitConsent(ledger)));
         }
-        self.steps.extend(asked.into_iter().map(|(base, ledger)| (base, Step::AskConsent(ledger))));
-        if self.write.books() && !unused.is_empty() {
+        for step in [Step::AwaitConsent, Step::AskConsent] {
+            self.steps.extend(unused.iter().map(|&&(base, ledger)| (base, step(ledger))));
+        }
+        if self.write.books() && follows_all && !unused.is_empty() {
             self.round.sets.clear();
             self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckOverlap(ledger))));
         }

@@ -27,23 +27,24 @@ fn is_right_unless_slow(is_right: impl FnOnce() -> bool) -> bool {
 }
 
 #[test]
-fn two_gateways_that_count_on_one_unit_both_get_their_first_option() {
-    let mut cluster = with_rooms_at_home("0-999", json!({"shared": true}));
+fn bookings_that_count_on_one_unit_all_get_their_first_option() {
+    let cluster = with_rooms_at_home("0-999", json!({"shared": true}));
     stock(&cluster, "near", SHARED);
-    cluster.start_gateway("second", |_| {});
-    cluster.await_ready("second");
-    // Each of them finds the unit free that the other has pulled.
-    let book = |gateway: &str| {
-        let got = |turn| {
-            at(&cluster.post(gateway, ACCOUNT, &trip(&format!("{gateway}{turn}"), &["room", "near"])), "/holds/1/pool")
-        };
-        (0..40).filter(|turn| is_right_unless_slow(|| got(*turn) == "room")).count()
+    let mut turns = 0..;
+    let all_get_rooms = || {
+        let turn = turns.next().unwrap();
+        let one = json!({"op": "move", "key": format!("m{turn}"), "ledger": "hotel", "pools": ["room"], "count": 1,
+            "from": "hotel", "to": SHARED});
+        cluster.commit(HOTEL, &one);
+        let lines =
+            String::from_iter((0..8).map(|nth| format!("{}\n", trip(&format!("{turn}/{nth}"), &["room", "near"]))));
+        is_right_unless_slow(|| {
+            let answers = cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&lines)).into_body();
+            let got = answers.lines().map(|line| at(&serde_json::from_str(line).unwrap(), "/holds/1/pool"));
+            Vec::from_iter(got) == ["room"; 8]
+        })
     };
-    let rooms = std::thread::scope(|scope| {
-        let second = scope.spawn(|| book("second"));
-        book("gateway") + second.join().unwrap()
-    });
-    assert!(rooms > 0);
+    eventually("seven rooms are pulled", all_get_rooms);
 }
 
 #[test]

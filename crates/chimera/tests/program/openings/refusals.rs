@@ -27,11 +27,8 @@ fn a_first_booking_opens_nothing_while_suspended_and_pulls_nothing_beyond_its_li
 
 #[test]
 fn a_first_booking_opens_nothing_if_a_suspension_was_sent_before_it_and_is_decided_after() {
-    // With two marketplaces, their gateways have no operator's key.
-    let net = up_with(APART, "2");
+    let net = up_with(APART, "1");
     let account = book(&net, "seat", "bus")["certificate"]["author"]["account"].clone();
-    // The account has now declared its ledgers, so validators could answer a question at once.
-    book(&net, "trip", "bus+rail");
     let manifest = net.manifest();
     let suspend = json!({"op": "suspend_account", "key": "x", "ledger": "bus", "account": account, "suspended": true});
     let hasty = |mut op: Value| {
@@ -39,7 +36,7 @@ fn a_first_booking_opens_nothing_if_a_suspension_was_sent_before_it_and_is_decid
         op
     };
     net.control().ask(Request::Pause("b".into())).unwrap();
-    post_to(&manifest.operator_gateways["bus"].url, &manifest.operator_tokens["bus"], &hasty(suspend.clone()));
+    post(&net, (0, "bus"), &hasty(suspend.clone()));
     post_to(&manifest.gateways[0].url, &manifest.token, &hasty(bundle("first", "air+bus")));
     net.control().ask(Request::Resume("b".into())).unwrap();
     operate(&net, "bus", suspend);
