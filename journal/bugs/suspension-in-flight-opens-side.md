@@ -6,6 +6,8 @@
 
 **Fix.** The question is a pull that changes nothing, `Ask::Consent`. Every gateway asks it. The leader orders it, and the block answers with the very check that the opening will make. A yes counts as soon as its block is executed, and a no once that is decided.
 
+That alone still failed. A leader takes its parties in turn, and not in order of arrival, so the resumed one answered the question before it ran the suspension. The other member's yes was also as old as the pause. So if the answers take over half a second, all members are asked once more.
+
 | Design | Why not |
 |---|---|
 | A validator withholds its word while it has an operator's batch. | Only the leader has that batch, and a long import would hold every answer back. |

@@ -17,6 +17,8 @@ use crate::view::Context;
 
 /// A question that was lost or put off is repeated after this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A question takes less than this across the world, unless a member is stalled.
+const CONSENT_LIFE: Duration = Duration::from_millis(500);
 
 impl PullTask {
     /// At home: lays out the checks, for these base chains that have yet to tell the partition of the account.
@@ -35,14 +37,27 @@ impl PullTask {
                 self.round.charters.insert([ledger, member], shared.appeals.lodge(base, Claim::Charter(member)));
             }
         }
-        for step in [Step::AwaitConsent, Step::AskConsent] {
-            self.steps.extend(unused.iter().map(|&&(base, ledger)| (base, step(ledger))));
-        }
+        self.steps.extend(unused.first().map(|&&(base, _)| (base, Step::RenewConsents(Instant::now()))));
+        self.ask_for_consents(&Vec::from_iter(unused.iter().map(|&&(_, ledger)| ledger)), context);
         if self.write.books() && follows_all && !unused.is_empty() {
             self.round.sets.clear();
             self.steps.extend(bases.into_iter().map(|(base, ledger)| (base, Step::CheckOverlap(ledger))));
         }
         self.steps.extend(strangers.iter().map(|&(base, ledger)| (base, Step::CheckConsent(ledger))));
+    }
+
+    fn ask_for_consents(&mut self, ledgers: &[LedgerId], context: &Context) {
+        for step in [Step::AwaitConsent, Step::AskConsent] {
+            self.steps.extend(ledgers.iter().map(|&ledger| (context.network.base_chain(ledger), step(ledger))));
+        }
+    }
+
+    /// Asks once more if a member was slow to answer. The others' answers are then old, and its own may have been ordered ahead
+    /// of an operator's write that had waited longer.
+    pub(super) fn renew_consents(&mut self, asked: Instant, context: &Context) {
+        if asked.elapsed() > CONSENT_LIFE {
+            self.ask_for_consents(&Vec::from_iter(self.round.consents.keys().copied()), context);
+        }
     }
 
     /// At a base chain.

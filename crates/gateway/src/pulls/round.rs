@@ -108,5 +108,6 @@ pub(super) enum Step {
     /// Waits until it can ask the base chain whether that would open its side, and then for the answer.
     AskConsent(LedgerId),
     AwaitConsent(LedgerId),
+    RenewConsents(Instant),
     AwaitOpening,
 }

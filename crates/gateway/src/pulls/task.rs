@@ -262,6 +262,7 @@ impl PullTask {
                 Step::AskConsent(ledger) if self.needs_consent(ledger, context) => {
                     self.ask(ledger, Ask::Consent, senders, context)
                 }
+                Step::RenewConsents(asked) => self.renew_consents(asked, context),
                 Step::AwaitConsent(ledger) => self.hear_ruling(ledger, context),
                 _ => {}
             }

@@ -27,16 +27,21 @@ fn a_first_booking_opens_nothing_while_suspended_and_pulls_nothing_beyond_its_li
 
 #[test]
 fn a_first_booking_opens_nothing_if_a_suspension_was_sent_before_it_and_is_decided_after() {
-    let net = up_with(APART, "1");
+    // With two marketplaces, their gateways have no operator's key.
+    ["1", "2"].into_iter().for_each(|marketplaces| book_behind_a_suspension(up_with(APART, marketplaces)));
+}
+
+fn book_behind_a_suspension(net: Net) {
     let account = book(&net, "seat", "bus")["certificate"]["author"]["account"].clone();
     let manifest = net.manifest();
     let suspend = json!({"op": "suspend_account", "key": "x", "ledger": "bus", "account": account, "suspended": true});
     let hasty = |mut op: Value| {
-        op["wait_ms"] = json!(500);
+        op["wait_ms"] = json!(1_000);
         op
     };
     net.control().ask(Request::Pause("b".into())).unwrap();
-    post(&net, (0, "bus"), &hasty(suspend.clone()));
+    let desk = manifest.operator_gateways.get("bus").unwrap_or(&manifest.gateways[0]);
+    post_to(&desk.url, &manifest.operator_tokens["bus"], &hasty(suspend.clone()));
     post_to(&manifest.gateways[0].url, &manifest.token, &hasty(bundle("first", "air+bus")));
     net.control().ask(Request::Resume("b".into())).unwrap();
     operate(&net, "bus", suspend);
