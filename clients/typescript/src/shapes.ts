@@ -944,7 +944,7 @@ export interface Certificate {
    */
   block: string;
   /**
-   * That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2.
+   * That of the leaf: 1 in a block that 0.1.0 made, 2 up to 0.5.0, and 3 since.
    */
   format: number;
   op?: OpKind;
@@ -958,6 +958,10 @@ export interface Certificate {
    */
   position: number;
   proof: Proof;
+  /**
+   * From format 3 on: the recoveries that the outcome's token names, if there are any.
+   */
+  recoveries?: string;
   salt?: string;
   scope?: Scope;
   sent?: Sent[];

@@ -689,7 +689,7 @@ class Certificate(TypedDict):
     """The hash of the header."""
 
     format: int
-    """That of the leaf: 1 in a block that 0.1.0 made, and otherwise 2."""
+    """That of the leaf: 1 in a block that 0.1.0 made, 2 up to 0.5.0, and 3 since."""
 
     op: NotRequired[OpKind]
     operation: str
@@ -701,6 +701,9 @@ class Certificate(TypedDict):
 
     proof: NotRequired[dict[str, Any]]
     """Left out in a stream, if the last proof that the stream carried for `block` serves."""
+
+    recoveries: NotRequired[str]
+    """From format 3 on: the recoveries that the outcome's token names, if there are any."""
 
     salt: NotRequired[str]
     scope: NotRequired[Scope]
