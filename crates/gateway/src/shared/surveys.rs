@@ -120,7 +120,9 @@ impl Surveys {
         if let (true, Some(&(sent, _))) = (units.is_empty(), survey.channels.values().next()) {
             let mut sent_home = self.sent_home.lock();
             for &pool in pools.iter().filter(|(ledger, _)| *ledger == survey.ledger) {
-                sent_home.entry((survey.partition, pool)).or_default().insert(from, (asked, sent));
+                // A late answer to an earlier inquiry is still its latest word.
+                let word = sent_home.entry((survey.partition, pool)).or_default().entry(from).or_insert((asked, sent));
+                *word = (asked.max(word.0), sent);
             }
         }
         let said = units.into_iter().filter_map(|(at, both)| Some((*pools.get(usize::from(at))?, both)));

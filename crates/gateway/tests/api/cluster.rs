@@ -122,18 +122,13 @@ impl Cluster {
     }
 
     pub fn set_round_trip_to_r(&self, round_trip_ms: f64) {
-        self.set_round_trips(round_trip_ms, |name| if name == "r" { "far" } else { "near" });
-    }
-
-    /// Between validators of different regions. Gateways are near to all.
-    pub fn set_round_trips(&self, round_trip_ms: f64, region_of: fn(&str) -> &str) {
         let mut conditions = Conditions::default();
         for (name, _) in VALIDATORS {
-            let region = region_of(name);
+            let region = if name == "r" { "far" } else { "near" };
             conditions.processes.insert(secret(name).identity(), Process { name: name.into(), region: region.into() });
-            let others = VALIDATORS.map(|(other, _)| region_of(other));
-            let to = others.map(|to| (to.into(), if to == region { 0.0 } else { round_trip_ms }));
-            conditions.round_trips_ms.insert(region.into(), to.into());
+        }
+        for (from, to) in [("near", "far"), ("far", "near")] {
+            conditions.round_trips_ms.insert(from.into(), [(to.into(), round_trip_ms), (from.into(), 0.0)].into());
         }
         conditions.write(&self.dir.path().join("conditions.json")).unwrap();
     }

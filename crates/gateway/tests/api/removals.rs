@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 
 use crate::admissions::{admit, settled};
 use crate::cluster::*;
-use crate::pulls::with_rooms_at_home;
 
 /// The account has booked a trip, and has a gateway with no other key.
 fn with_agency() -> Cluster {
@@ -101,35 +100,6 @@ fn a_check_just_after_a_readmission_counts_the_units_and_the_bookings_there() {
         assert!(first == right || first == "busy", "{first}");
         eventually("it is sure", || reason(option) == right);
     }
-}
-
-#[test]
-fn a_pulled_unit_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
-    let mut cluster = with_rooms_at_home("0-0", json!({"shared": true}));
-    cluster.start_gateway("agency", |config| config.operator_keys.clear());
-    cluster.await_ready("agency");
-    cluster.commit(ACCOUNT, &bundle("trip"));
-    cluster.commit(ACCOUNT, &json!({"op": "cancel", "key": "c", "partition": SHARED, "booking": "trip"}));
-    admit(&cluster, (RAIL, "rail"), "out", "market", &[]);
-    await_error(&cluster, ACCOUNT, &bundle("later"), "unauthorized");
-    // The move is executed long before it is decided, and so before the unit can arrive.
-    cluster.set_round_trips(200.0, |name| name);
-    let mut keys = 0..;
-    let is_far = || {
-        let (began, key) = (Instant::now(), format!("far {}", keys.next().unwrap()));
-        cluster.commit(
-            RAIL,
-            &json!({"op": "stock", "key": key, "ledger": "rail", "pool": key, "units": "0", "partition": "rail"}),
-        );
-        began.elapsed().as_millis() >= 200
-    };
-    eventually("the validators are far apart", is_far);
-    let home = json!({"op": "move", "key": "m", "ledger": "hotel", "pools": ["room"], "count": 1, "from": SHARED, "to": "hotel"});
-    cluster.post("gateway", HOTEL, &with(home, json!({"wait_ms": 150})));
-    let began = Instant::now();
-    let status = settled(&cluster, "agency", ACCOUNT, &room_alone("stay"));
-    // On a busy machine the move may come late, and a booking waits only so long for its own recall.
-    assert!(status == "committed" || began.elapsed().as_secs() >= 3, "{status}");
 }
 
 #[test]

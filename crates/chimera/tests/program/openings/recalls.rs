@@ -130,6 +130,33 @@ pub(super) fn close(net: &Net, ledger: &str, partition: &str) {
 }
 
 #[test]
+fn a_pulled_room_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
+    let (net, partition) = (up_with(LISTED, "2"), "air+hotel+rail");
+    close(&net, "rail", partition);
+    let (manifest, control) = (net.manifest(), net.control());
+    let desk = (&manifest.operator_gateways["hotel"].url, &manifest.operator_tokens["hotel"]);
+    // Without the wait, a refusal races the room's arrival.
+    for night in (0..12).map(|night| format!("night {night}")) {
+        share(&net, &night, "0", "hotel");
+        assert_eq!(said(&net, "marketplace-2", stay(&night, &[&night], &["air", "rail"])), "committed");
+        let cancel = json!({"op": "cancel", "key": format!("no {night}"), "partition": partition, "booking": night});
+        // The repeat's block settles the cancellation.
+        (0..2).for_each(|_| assert_eq!(said(&net, "marketplace-2", cancel.clone()), "committed"));
+        control.ask(Request::Pause("a".into())).unwrap();
+        let home = json!({"op": "move", "key": format!("home {night}"), "ledger": "hotel", "pools": [night], "count": 1,
+            "from": partition, "to": "hotel", "wait_ms": 100});
+        post_to(desk.0, desk.1, &home);
+        let (began, mut mine) = (std::time::Instant::now(), stay(&night, &[&night], &[]));
+        mine["wait_ms"] = json!(500);
+        post_to(&manifest.gateways[0].url, &manifest.token, &mine);
+        control.ask(Request::Resume("a".into())).unwrap();
+        let answer = said(&net, "marketplace", mine);
+        // On a busy machine the move may come late, and a booking waits only so long for its own recall.
+        assert!(answer == "committed" || began.elapsed().as_secs() >= 3, "{night}: {answer}");
+    }
+}
+
+#[test]
 fn a_pools_first_booking_gets_the_room_that_a_rival_has_pulled_into_a_closed_partition() {
     let net = up_with(LISTED, "2");
     close(&net, "rail", "hotel+rail");

@@ -47,8 +47,9 @@ impl Surveyor {
         });
         self.requests.retain(|_, request| (here.is_opened() || self.unanswered.is_some()) && now_ms < request.until_ms);
         for (origin, (number, pools)) in shared.hearings.pools.take(here) {
-            if !here.is_opened() {
-                tell_of_pulled_units(origin, (number, &pools), context);
+            let (caller, home, surveys) = (origin.0, origin.1, pulled_units(number, &pools, context));
+            if !surveys.is_empty() {
+                shared.hearings.surveys.post(home, (caller, here), surveys, shared.node());
             }
             let rests = here.is_opened() && context.replica.is_joint() && context.replica.undisturbed_since().is_some();
             let barrier = (!rests).then(|| context.replica.begin_read());
@@ -58,7 +59,9 @@ impl Surveyor {
         if here.is_opened() || self.unanswered.is_some_and(|(_, since_ms)| now_ms >= since_ms + SILENCE_MS) {
             self.requests.retain(|&(caller, home), request| {
                 let Some(surveys) = request.answer(context) else { return true };
-                shared.hearings.surveys.post(home, (caller, here), surveys, shared.node());
+                // Units that have left since its first word are in neither.
+                let both = [pulled_units(request.number, &request.pools, context), surveys].concat();
+                shared.hearings.surveys.post(home, (caller, here), both, shared.node());
                 false
             });
         }
@@ -66,8 +69,8 @@ impl Surveyor {
 }
 
 /// This needs no fresh read, since it only prompts a recall. So it comes before the word that the partition is closed.
-fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Pool)]), context: &Context) {
-    let (app, shared, partition) = (context.replica.app(), context.shared, context.partition);
+fn pulled_units(number: u64, pools: &[(u8, Pool)], context: &Context) -> Vec<Survey> {
+    let (app, partition) = (context.replica.app(), context.partition);
     let survey = |&ledger| {
         let own = pools.iter().filter(|(_, (own, _))| *own == ledger);
         let stocked = own.clone().filter(|(_, (_, pool))| app.has_unused_pulled_units(ledger, pool));
@@ -77,10 +80,7 @@ fn tell_of_pulled_units((caller, home): Origin, (number, pools): (u64, &[(u8, Po
         let (stocked, channels) = (stocked.map(|&(at, _)| at).collect(), [(base, (sent, 0))].into());
         own.clone().next().map(|_| Survey { stocked, channels, ..Survey::new(number, partition, ledger) })
     };
-    let surveys = Vec::from_iter(context.ledgers().iter().filter_map(survey));
-    if !surveys.is_empty() {
-        shared.hearings.surveys.post(home, (caller, partition), surveys, shared.node());
-    }
+    context.ledgers().iter().filter(|_| !partition.is_opened()).filter_map(survey).collect()
 }
 
 impl Request {
