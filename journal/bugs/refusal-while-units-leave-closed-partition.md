@@ -13,11 +13,11 @@
 | Two ledgers, with the booking 20 to 400 ms after a move out of the closed partition, with delays and without | 0 of 46 |
 | Three ledgers, of which one that admits the account is paused for half a second | 2 of 18 |
 
-The records of those two runs weren't kept, so this explains the quick refusal without proving its cause. The slow one is within the manual's word, since a booking waits 3 s for a recall from a closed partition. The judge reads where units are only afterwards, so it can still object to such a refusal. It wasn't changed.
+The records of those two runs weren't kept, so this explains the quick refusal without proving its cause. One of these tries was as quick. The slow one is within the manual's word, since a booking waits 3 s for a recall from a closed partition. The judge reads where units are only afterwards, so it can still object to such a refusal. It wasn't changed.
 
-**Fix.** The same word now names the last transfer that has taken any of those pools' units home, and a refusal waits until the base chain has that. The gateway takes the least count that a quorum doesn't exceed, so a faulty validator can't keep a booking waiting.
+**Fix.** The same word now says how many transfers the partition has sent home, and a refusal waits until the base chain has those. The gateway takes the least count that a quorum doesn't exceed, so a faulty validator can't keep a booking waiting.
 
-The first fix still failed. After half a second of silence a validator also sends a full survey, which overrides its first word. A unit that had left between the two was in neither, so the count now goes with the survey too.
+The first fix named only the transfers with those pools' units, and still failed: only a gateway's mirror notes which those are. Also, after half a second of silence a validator also sends a full survey, which overrides its first word. A unit that had left between the two was in neither, so the count now goes with the survey too.
 
 **Weighed and not built.** A validator could call a pool stocked while a departure is unacknowledged. But acknowledgments take seconds, and each refusal would wait that long.
 

@@ -163,7 +163,7 @@ fn recoveries(cases: &mut Cases) {
     let claiming = |record: &Record, cuts| {
         let mut outcome = forge.certify(record);
         let place = outcome.token.as_ref().unwrap().places(&forge.network).unwrap()[0];
-        outcome.token = Some(Token::new(&forge.network, [Place { cuts, ..place }]));
+        outcome.token = Some(Token::new(&forge.network, [chimera_ops::Place { cuts, ..place }]));
         outcome
     };
     let (old, never, recovered) = (after(None), after(Some(Cuts::default())), after(Some(once)));

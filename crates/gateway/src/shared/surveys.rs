@@ -46,7 +46,7 @@ pub struct Surveys {
     /// When the last survey was asked for that found units to recall, but couldn't name them. One validator's word will do for
     /// this, since a recall in vain does no harm.
     stocked: Mutex<BTreeMap<(PartitionId, Pool), Instant>>,
-    /// From a partition that tells of no units: when it was asked, and the last transfer that has taken some home.
+    /// From a partition that tells of no units: when it was asked, and how many transfers it had sent home.
     sent_home: Mutex<Heard<(Instant, u64)>>,
 }
 

@@ -74,9 +74,8 @@ fn pulled_units(number: u64, pools: &[(u8, Pool)], context: &Context) -> Vec<Sur
     let survey = |&ledger| {
         let own = pools.iter().filter(|(_, (own, _))| *own == ledger);
         let stocked = own.clone().filter(|(_, (_, pool))| app.has_unused_pulled_units(ledger, pool));
-        let left = own.clone().flat_map(|(_, (_, pool))| app.departures(ledger, pool)).chain(app.acknowledged(ledger));
         let base = context.network.base_chain(ledger);
-        let sent = left.filter(|transit| transit.to == base).map(|transit| transit.count).max().unwrap_or(0);
+        let sent = app.sent_so_far(ledger, base).count;
         let (stocked, channels) = (stocked.map(|&(at, _)| at).collect(), [(base, (sent, 0))].into());
         own.clone().next().map(|_| Survey { stocked, channels, ..Survey::new(number, partition, ledger) })
     };
