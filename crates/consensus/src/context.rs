@@ -20,6 +20,12 @@ pub(crate) struct Context {
     pub busiest: Option<Busiest>,
     /// A [`crate::Lookout`] keeps watch for this replica, so it may become dormant.
     pub has_lookout: bool,
+    /// The blocks that the state has due wait for a shift of [upkeep](crate::upkeep).
+    pub defers_blocks: bool,
+    /// During a shift and the solo rounds after it, the ledgers of which neither the process nor this replica hears a quorum.
+    pub known_dark: Vec<LedgerId>,
+    /// The process's [budget](crate::pacemaker::Budget) gives it no steps and no heartbeats for now.
+    pub is_paused: bool,
 }
 
 impl Context {
@@ -35,6 +41,9 @@ impl Context {
             mirrors: false,
             busiest: None,
             has_lookout: false,
+            defers_blocks: false,
+            known_dark: Vec::new(),
+            is_paused: false,
         }
     }
 

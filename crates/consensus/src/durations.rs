@@ -69,14 +69,26 @@ pub const SLOW_BY: Duration = ms(120);
 /// Between a process's pulses, and how long a peer may send none before it counts as silent.
 pub const PULSE: Duration = ms(1_000);
 pub const PULSE_SILENCE: Duration = ms(2_500);
+/// Once silent validators have sent none for this long, no shift finds out anew that their ledger is dark.
+pub const DARK_AFTER: Duration = ms(1_500);
 /// Between an awake replica's digests.
 pub const DIGEST_INTERVAL: Duration = ms(5_000);
 /// How long a replica must have been dormant before another digest than its own wakes it.
 pub const DOUBTED_AFTER: Duration = ms(2_000);
 /// How long digests are kept for a follower that sends no pulse.
 pub const FOLLOWER_FORGOTTEN_AFTER: Duration = ms(60_000);
-/// How long one replica's rejoining may hold up the next.
-pub const REJOIN_TURN: Duration = ms(2_000);
+/// How long one replica's upkeep may hold up the next one's.
+pub const SHIFT_MAX: Duration = ms(2_000);
+/// Between changes of the room for upkeep. It shrinks if its own workers, or peers with their links' jitter, answer this late.
+pub const ROOM_REVIEW: Duration = ms(50);
+pub const CALL_LATE_BY: Duration = ms(5);
+pub const PEER_LATE_BY: Duration = ms(15);
+/// A partition that has been awake for this long with no commit is stuck. It then has one in at most so many slices of time.
+pub const STUCK_AFTER: Duration = ms(4_000);
+pub const SLICE: Duration = ms(1_500);
+pub const SLICES_MAX: u32 = 64;
+/// How long after a client's last sign it is still taken to wait.
+pub const CLIENT_WAITS_FOR: Duration = ms(10_000);
 
 // The overlay.
 
@@ -309,6 +321,9 @@ mod tests {
             ),
             (&[BUSY_FOR, DORMANT_AFTER + TAIL_DELAY, WAKING, STANDBY_SILENCE], "standbys stay present through a rest"),
             (&[PULSE, DOUBTED_AFTER, PULSE_SILENCE], "peers' last digests come in time, and one pulse may be lost"),
+            (&[CALL_LATE_BY, PEER_LATE_BY, MARGIN_MIN], "upkeep gives way before its queues look like a failure"),
+            (&[progress_deadline(timeout), SLICE, STUCK_AFTER], "a change of leader fits in a slice, and isn't paused"),
+            (&[SLICE * SLICES_MAX, 2 * TENURE], "a paused partition replaces a leader no later than a busy one"),
             (&CROWDED_BY, "an average can reach the threshold"),
             (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
             (&[RENEWAL_INTERVAL, READER_LEASE, FOLLOWER_LEASE / 2], "a subscription is renewed before it lapses"),

@@ -21,6 +21,8 @@ impl Facts<'_> {
     /// The time at which a block would change the state by itself, as by ending a hold.
     pub fn block_due_ms(&self, app: &dyn Application, ballot: &Ballot, asker: Asker) -> Option<u64> {
         match ballot.sets[0].ledger {
+            _ if self.cx.defers_blocks => None,
+            _ if ballot.is_joint() && matches!(asker, Asker::Leader) && !self.cx.known_dark.is_empty() => None,
             _ if ballot.is_joint() => app.due_ms(),
             ledger => app.solo_due_ms(ledger).filter(|_| self.affords_empty_blocks(ledger, asker)),
         }

@@ -200,6 +200,8 @@ impl Facts<'_> {
                 || self.pacemaker.misses_a_side(cx, self.detector, ledger)
                 || would_begin_with_retired_set(cx, self.chain, &joint),
             lacks_partner: self.overlay.lacks_partner(cx, &ballot, ledger),
+            has_block_due: !cx.known_dark.is_empty()
+                && self.block_due_ms(app, &ballot, Asker::Voter).is_some_and(|due_ms| due_ms <= cx.now.wall_ms),
             needs_solo: self.has_solo_handover_open(ledger),
             reluctance: self.quota.reluctance(ledger),
         }

@@ -5,6 +5,8 @@
 //! A dormant replica whose digest differs from a peer's is woken to compare statuses with that one. So one correct peer is
 //! enough to catch up, whatever was lost and whatever the leader has said. Nothing here bears on safety.
 //!
+//! It also keeps the process's queue of [upkeep](crate::upkeep), and its [budget](Budget) of timeout votes.
+//!
 //! A driver calls [`Lookout::attend`] when it has opened a replica and after each of its turns, and gives
 //! [`Lookout::tick`] a timer. A replica that no lookout attends never becomes dormant.
 
@@ -12,19 +14,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Application, Disk, Identity, PartitionId};
+use chimera_types::{Application, Disk, Identity, LedgerId, PartitionId};
 
-use crate::durations::{DOUBTED_AFTER, FOLLOWER_FORGOTTEN_AFTER, PULSE, PULSE_SILENCE, REJOIN_TURN};
+use crate::durations::{
+    DARK_AFTER, DOUBTED_AFTER, FOLLOWER_FORGOTTEN_AFTER, PULSE, PULSE_SILENCE, SAMPLE_LIFETIME, STUCK_AFTER,
+};
+use crate::pacemaker::Budget;
 use crate::peers::lower_median;
+use crate::upkeep::{Need, Upkeep};
 use crate::{Now, Replica};
 
 const DIGESTS_PER_PULSE_MAX: usize = 512;
-/// So many replicas that no work has woken may rejoin at a time.
-const REJOINING_MAX: usize = 16;
 /// A doubt stays until the digests agree, since a status can be lost. It may be a lie, so the wait doubles at each try.
 const DOUBLINGS_MAX: u32 = 5;
 /// Replicas that wake for a lone block probe nobody, except for so many.
 const SOUNDINGS_PER_PULSE: u32 = 3;
+const TRIP_DRIFT: Duration = Duration::from_micros(200);
 /// The digest that tells a follower that its credentials and its subscription may be gone.
 const FORGOTTEN: u64 = 0;
 
@@ -48,7 +53,10 @@ pub(crate) struct Report {
     pub follows: bool,
     /// It must hear at once when a validator falls silent or comes back.
     pub is_watchful: bool,
-    pub rejoining: Rejoining,
+    /// It has yet to have its first shift.
+    pub is_queued: bool,
+    /// It grows while the partition gets anywhere.
+    pub progress: u64,
     /// How late its peers answer, if it is of an opened partition and has lately measured that.
     pub delay: Option<Duration>,
     /// The other validators, if they have changed.
@@ -59,14 +67,6 @@ pub(crate) struct Report {
     pub lost: BTreeSet<Identity>,
 }
 
-#[derive(Default, Clone, Copy, PartialEq)]
-pub(crate) enum Rejoining {
-    #[default]
-    No,
-    Queued,
-    UnderWay,
-}
-
 #[derive(Default)]
 struct Peer {
     /// How many of this process's partitions it is a validator of.
@@ -74,6 +74,8 @@ struct Peer {
     /// When it was last heard, or first expected.
     heard_at: Duration,
     is_silent: bool,
+    /// Its quickest answer at the start of a shift. That is slowly forgotten, since a route can get longer.
+    least_trip: Option<Duration>,
     run: Option<u64>,
     taken: u64,
     taken_at: Option<Duration>,
@@ -84,17 +86,40 @@ struct Peer {
     owed: BTreeMap<PartitionId, (u64, u64)>,
 }
 
+impl Peer {
+    /// How much of a round trip was spent in queues.
+    fn delay_in(&mut self, trip: Duration) -> Duration {
+        trip - *self.least_trip.insert(self.least_trip.map_or(trip, |least| least.min(trip)))
+    }
+}
+
 #[derive(Default)]
 struct Watched {
+    ledgers: Vec<LedgerId>,
     validators: Vec<Identity>,
     digest: u64,
     dormant_since: Option<Duration>,
     follows: bool,
     is_watchful: bool,
-    rejoining: Rejoining,
+    is_queued: bool,
+    /// Unless it is dormant: its progress, and since when it has been awake without more.
+    awake_at: Option<(u64, Duration)>,
+    /// When it was last on a shift.
+    shift_at: Option<Duration>,
     delay: Option<Duration>,
     /// The count of validators' silences, returns and restarts, when the replica was last told of them.
     told_of: Option<u64>,
+}
+
+impl Watched {
+    /// If so, it is probably awake only for that, and its peers have let others go first.
+    fn has_had_shift(&self, now: Duration) -> bool {
+        self.shift_at.is_some_and(|at| now < at + SAMPLE_LIFETIME)
+    }
+
+    fn is_stuck(&self, now: Duration) -> bool {
+        self.awake_at.is_some_and(|(_, since)| now >= since + STUCK_AFTER)
+    }
 }
 
 /// A peer's digest that isn't the replica's own.
@@ -128,9 +153,8 @@ pub struct Lookout {
     peers: BTreeMap<Identity, Peer>,
     partitions: BTreeMap<PartitionId, Watched>,
     doubts: BTreeMap<PartitionId, BTreeMap<Identity, Doubt>>,
-    /// The replicas that wait to rejoin, and since when it has been the turn of others.
-    queued: BTreeSet<PartitionId>,
-    rejoining: BTreeMap<PartitionId, Duration>,
+    upkeep: Upkeep,
+    budget: Budget,
     /// The lower median of the opened partitions' delays. Most are awake too briefly to measure their own, and would take
     /// a shortage of CPU for dead leaders.
     common_delay: Duration,
@@ -148,7 +172,7 @@ impl Lookout {
     pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Duration) {
         let (id, report) = (replica.sets().partition(), replica.report());
         let was_dormant = self.partitions.get(&id).is_some_and(|watched| watched.dormant_since.is_some());
-        let (has_woken, is_queued) = (was_dormant && !report.is_dormant, report.rejoining == Rejoining::Queued);
+        let has_woken = was_dormant && !report.is_dormant;
         self.take_report(id, report, now);
         if id.is_opened() {
             replica.set_common_delay(self.common_delay);
@@ -158,15 +182,32 @@ impl Lookout {
             }
         }
         let watched = self.partitions.entry(id).or_default();
+        if watched.ledgers.is_empty() {
+            watched.ledgers = replica.sets().ledgers().into();
+        }
         if watched.told_of.replace(self.peer_changes) != Some(self.peer_changes) || has_woken {
             let silent = watched.validators.iter().copied().filter(|peer| self.peers[peer].is_silent);
             replica.on_silent(&Vec::from_iter(silent), has_woken);
         }
-        // It has been called, though so long ago, perhaps, that its turn has passed to another.
-        if is_queued && !self.queued.contains(&id) {
-            replica.begin_rejoining();
+        let doubted = Vec::from_iter(self.due_doubts(id, now));
+        let mut may_compare = doubted.is_empty() || replica.may_compare();
+        for (peer, trip) in replica.take_answers() {
+            self.upkeep.on_peers_answer(self.peers.get_mut(&peer).map_or(Duration::ZERO, |peer| peer.delay_in(trip)));
         }
-        for peer in Vec::from_iter(self.due_doubts(id, now)) {
+        let need = replica.need();
+        let is_concerned = !matches!(need, Need::Nothing) || !replica.is_joint();
+        if self.upkeep.attend(id, need, now) {
+            replica.on_called();
+            may_compare = true;
+        }
+        let watched = self.partitions.entry(id).or_default();
+        watched.shift_at = replica.is_on_shift().then_some(now).or(watched.shift_at);
+        let is_gone = |peer: &Identity| self.peers[peer].is_silent && now >= self.peers[peer].heard_at + DARK_AFTER;
+        if is_concerned {
+            replica.set_gone(watched.validators.iter().copied().filter(is_gone).collect());
+        }
+        replica.restrain(if watched.is_stuck(now) { self.budget.slices(id) } else { 1 }, self.upkeep.has_backlog());
+        for peer in doubted.into_iter().filter(|_| may_compare) {
             let doubts = self.doubts.entry(id).or_default();
             if let Some(Doubt { digest, tries, .. }) = doubts.remove(&peer).filter(|doubt| doubt.digest != FORGOTTEN) {
                 let due_at = now + DOUBTED_AFTER * (1 << tries);
@@ -182,8 +223,14 @@ impl Lookout {
         }
         let watched = self.partitions.entry(id).or_default();
         watched.dormant_since = watched.dormant_since.or(Some(now)).filter(|_| report.is_dormant);
-        (watched.follows, watched.is_watchful, watched.delay) = (report.follows, report.is_watchful, report.delay);
-        let was = std::mem::replace(&mut watched.rejoining, report.rejoining);
+        (watched.follows, watched.is_watchful) = (report.follows, report.is_watchful);
+        watched.delay = report.delay.filter(|_| !watched.has_had_shift(now));
+        let awake = watched.awake_at.filter(|&(progress, _)| progress == report.progress);
+        watched.awake_at = (!report.is_dormant).then(|| awake.unwrap_or((report.progress, now)));
+        // Its start does all that a doubt could.
+        if std::mem::replace(&mut watched.is_queued, report.is_queued) && !report.is_queued {
+            self.doubts.remove(&id);
+        }
         if let Some((digest, mut audience)) = report.digest {
             (watched.digest, watched.dormant_since) = (digest, report.is_dormant.then_some(now));
             self.doubts.entry(id).or_default().retain(|_, doubt| doubt.digest != digest);
@@ -195,11 +242,6 @@ impl Lookout {
                 true => _ = self.doubts.entry(id).or_default().insert(peer, Doubt::new(FORGOTTEN, now + PULSE)),
                 false => self.owe(peer, id, FORGOTTEN, now),
             }
-        }
-        if was != report.rejoining {
-            _ = if report.rejoining == Rejoining::Queued { self.queued.insert(id) } else { self.queued.remove(&id) };
-            self.rejoining.retain(|other, _| *other != id || report.rejoining != Rejoining::No);
-            self.call_next(now);
         }
     }
 
@@ -229,20 +271,10 @@ impl Lookout {
         owed.insert(id, (*number, if is_forgotten { FORGOTTEN } else { digest }));
     }
 
-    /// A partition that can't decide anything gives up its turn after a while, and goes on trying.
-    fn call_next(&mut self, now: Duration) {
-        self.rejoining.retain(|_, since| now < *since + REJOIN_TURN);
-        while self.rejoining.len() < REJOINING_MAX
-            && let Some(next) = self.queued.pop_first()
-        {
-            self.rejoining.insert(next, now);
-            self.errands.turns.insert(next);
-        }
-    }
-
     /// An awake replica looks for news itself, and one that has just become dormant has yet to get its peers' last digests.
     fn due_doubts(&self, id: PartitionId, now: Duration) -> impl Iterator<Item = Identity> {
-        let is_due = self.partitions[&id].dormant_since.is_some_and(|since| now >= since + DOUBTED_AFTER);
+        let watched = &self.partitions[&id];
+        let is_due = !watched.is_queued && watched.dormant_since.is_some_and(|since| now >= since + DOUBTED_AFTER);
         let doubted = self.doubts.get(&id).filter(|_| is_due).into_iter().flatten();
         let is_heard = |peer: &Identity| self.peers.get(peer).is_some_and(|peer| !peer.is_silent);
         doubted.filter(move |(_, doubt)| now >= doubt.due_at).map(|(peer, _)| *peer).filter(is_heard)
@@ -251,6 +283,7 @@ impl Lookout {
     /// The process no longer runs a partition.
     pub fn forget(&mut self, id: PartitionId, now: Duration) {
         self.take_report(id, Report { validators: Some(Vec::new()), ..Report::default() }, now);
+        self.upkeep.attend(id, Need::Nothing, now);
         self.partitions.remove(&id);
         self.doubts.remove(&id);
     }
@@ -336,6 +369,7 @@ impl Lookout {
             self.errands.turns.extend(self.partitions.keys());
         }
         self.peers.retain(|_, peer| peer.seats > 0 || now < peer.heard_at + FOLLOWER_FORGOTTEN_AFTER);
+        self.peers.values_mut().filter_map(|peer| peer.least_trip.as_mut()).for_each(|trip| *trip += TRIP_DRIFT);
         let mut silent = Vec::new();
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.seats > 0) {
             // Digests for a dead peer would only pile up in the transport.
@@ -345,19 +379,29 @@ impl Lookout {
         }
         silent.into_iter().for_each(|peer| self.set_silent(peer, true));
         self.doubts.retain(|_, doubts| !doubts.is_empty());
-        let doubted = Vec::from_iter(self.doubts.keys().filter(|&&id| self.due_doubts(id, now).next().is_some()));
+        let is_doubted = |&&id: &&PartitionId| !self.upkeep.waits(id) && self.due_doubts(id, now).next().is_some();
+        let doubted = Vec::from_iter(self.doubts.keys().filter(is_doubted));
         let is_due = |watched: &Watched| watched.is_watchful && watched.told_of != Some(self.peer_changes);
         let watchful = self.partitions.iter().filter(|(_, watched)| is_due(watched)).map(|(id, _)| id);
         self.errands.turns.extend(watchful.chain(doubted));
-        self.call_next(now);
+        self.review_load(now);
+    }
+
+    fn review_load(&mut self, now: Duration) {
+        let awake = self.partitions.iter().filter(|(_, watched)| watched.dormant_since.is_none());
+        let at_work = awake.clone().filter(|(_, watched)| !watched.has_had_shift(now)).count();
+        self.upkeep.tick(at_work, now);
+        let stuck = awake.filter(|(_, watched)| watched.is_stuck(now));
+        self.errands.turns.extend(self.budget.revise(stuck.map(|(&id, watched)| (id, &watched.ledgers[..]))));
     }
 
     pub fn has_errands(&self) -> bool {
-        !(self.errands.pulses.is_empty() && self.errands.turns.is_empty())
+        self.upkeep.has_calls() || !(self.errands.pulses.is_empty() && self.errands.turns.is_empty())
     }
 
     /// Any other call may leave some.
     pub fn errands(&mut self) -> Errands {
+        self.errands.turns.extend(self.upkeep.take_calls());
         std::mem::take(&mut self.errands)
     }
 }
@@ -372,11 +416,11 @@ mod tests {
     }
 
     /// One that shares so many dormant partitions with a peer.
-    fn sharing(count: u16, other: u8, digest: u64, rejoining: Rejoining) -> Lookout {
+    fn sharing(count: u16, other: u8, digest: u64) -> Lookout {
         let mut lookout = Lookout::new(other.into(), Duration::ZERO);
         for id in (0..count).map(PartitionId::listed) {
             let (validators, digest) = (Some(vec![peer(other)]), Some((digest, Vec::new())));
-            let report = Report { is_dormant: true, validators, digest, rejoining, ..Report::default() };
+            let report = Report { is_dormant: true, validators, digest, ..Report::default() };
             lookout.take_report(id, report, Duration::ZERO);
         }
         lookout
@@ -384,7 +428,7 @@ mod tests {
 
     #[test]
     fn every_digest_arrives_although_pulses_are_lost_and_later_pulses_are_empty() {
-        let mut pair = [1, 0].map(|other| sharing(1_275, other, 7 + u64::from(other), Rejoining::No));
+        let mut pair = [1, 0].map(|other| sharing(1_275, other, 7 + u64::from(other)));
         for (second, from) in (0..20).flat_map(|second| [(second, 0), (second, 1)]) {
             pair[from].tick(at(second));
             let [(_, pulse)] = pair[from].errands().pulses.try_into().unwrap();
@@ -398,22 +442,9 @@ mod tests {
 
     #[test]
     fn a_stranger_gets_no_digest_and_leaves_nothing_behind() {
-        let (mut lookout, stranger) = (sharing(3, 1, 7, Rejoining::No), sharing(3, 0, 8, Rejoining::No));
+        let (mut lookout, stranger) = (sharing(3, 1, 7), sharing(3, 0, 8));
         lookout.receive(peer(9), stranger.pulse_for(stranger.peers.get(&peer(0)), false), Duration::ZERO);
         assert!(matches!(&lookout.errands().pulses[..], [(_, answer)] if answer.digests.is_empty()));
         assert!(lookout.peers.len() == 1 && lookout.doubts.values().all(BTreeMap::is_empty));
-    }
-
-    #[test]
-    fn a_few_rejoin_at_a_time_and_those_that_cannot_hold_up_nobody_for_long() {
-        let mut lookout = sharing(100, 1, 7, Rejoining::Queued);
-        assert_eq!(lookout.errands().turns.len(), REJOINING_MAX);
-        lookout.take_report(PartitionId::listed(0), Report::default(), Duration::ZERO);
-        assert_eq!(lookout.errands().turns.len(), 1);
-        let called = [1, 2].map(|second| {
-            lookout.tick(at(second));
-            lookout.errands().turns.len()
-        });
-        assert_eq!(called, [0, REJOINING_MAX]);
     }
 }

@@ -154,6 +154,8 @@ pub enum Message {
         steps: Vec<Step>,
         opening: Arc<Handover>,
     },
+    /// The sender turns a client away until the partition has merged or it has caught up.
+    Awaited,
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

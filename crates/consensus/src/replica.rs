@@ -7,6 +7,7 @@ mod dormancy;
 mod newcomers;
 mod reading;
 mod recovery;
+mod shifts;
 mod sides;
 
 use std::collections::BTreeSet;
@@ -19,11 +20,13 @@ use chimera_types::{
 };
 
 use self::dormancy::Dormancy;
+use self::shifts::Shifts;
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
 use crate::durations::{BUSY_STEP, IN_TOUCH_FOR};
+use crate::duties::Asker;
 use crate::executor::Executor;
 use crate::extracts::Extracts;
 use crate::facts::facts;
@@ -74,6 +77,7 @@ pub struct Replica<A, D> {
     /// A proposal whose execution waits until the driver has had a chance to send it on.
     unfinished: Option<Unfinished>,
     dormancy: Dormancy,
+    shifts: Shifts,
 
     aggregator: Aggregator,
     ancestry: Ancestry,
@@ -115,11 +119,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if is_known {
             self.detector.on_message(&self.cx, from);
             self.credentials.observe(&self.cx, &from, &message);
-        }
-        if is_known && self.is_dormant() {
-            self.rejoin_if_needed_for(&from, &message);
-            // Old timeout votes must not add up with new ones.
-            gathering!(self).sweep();
+            if self.is_dormant() {
+                // Old timeout votes must not add up with new ones.
+                gathering!(self).sweep();
+            }
+            self.heed(&from, &message);
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
         self.openings.keep_if_early(&self.cx, from, &message);
@@ -162,6 +166,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::SubmitAfter(entry, awaited) => submitting!(self).on_submit(from, entry, awaited),
             Message::NoRoom(hash) => submitting!(self).on_no_room(from, &hash),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
+            Message::Awaited => self.hasten(),
             Message::Unknown => {
                 self.credentials.show_again(&from);
                 self.subscriptions.note_lost(&from);
@@ -200,7 +205,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::AskVerdict { ledger, above } => self.verdicts.on_question(&self.cx, from, ledger, above),
             Message::Reading => self.on_reading(from),
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
-            Message::Pong { sent_us } => self.detector.on_pong(&self.cx, from, sent_us),
+            Message::Pong { sent_us } => self.on_pong(from, sent_us),
             Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
             Message::Heartbeat(heartbeat) => receiving!(self).on_heartbeat(from, &heartbeat),
             Message::Ack { ballot, lack } => leading!(self).on_ack(from, &ballot, lack),
@@ -243,7 +248,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.set_clock(now);
         self.finish_proposal();
         self.openings.on_tick(&self.cx, &mut self.outbox, self.detector.patience(&self.cx));
-        self.dormancy.is_queued &= self.mempool.is_empty() && !self.reader.is_recent(&self.cx);
+        self.review_upkeep();
         if self.dormancy.is_queued {
             return self.schedule.on_tick(now.monotonic, None, None);
         }
@@ -270,7 +275,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.followers.subscribers(false),
             self.detector.slowdown(),
         );
-        if self.dormancy.is_dormant || self.schedule.is_step_due(now.monotonic) || self.has_ended_lone_block() {
+        let is_step_due = self.schedule.is_step_due(now.monotonic) && !self.cx.is_paused;
+        if self.dormancy.is_dormant || is_step_due || self.has_ended_lone_block() {
             self.step();
             self.schedule.on_step(now.monotonic);
         }
@@ -295,36 +301,24 @@ impl<A: Application, D: Disk> Replica<A, D> {
             deciding!(self).enter_certified_term();
         }
         let waits_for_partner = !self.is_joint() && self.may_be_dormant();
-        for &ledger in self.cx.mine().iter().filter(|_| !waits_for_partner) {
+        for &ledger in self.cx.mine().iter().filter(|ledger| !waits_for_partner && !self.cx.known_dark.contains(ledger))
+        {
             let situation = facts!(self).situation(&*self.app, &self.mempool, ledger);
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }
         storing!(self).on_timer();
-        let (is_dormant, expects_block) = (self.review_dormancy(), self.is_block_due());
+        let (is_dormant, expects_block) = (self.review_dormancy(), self.is_block_due(Asker::Voter));
         contacts!(self).keep_in_touch(is_dormant, expects_block);
         self.sound_peers_if_asked();
         self.overlay.on_timer(&self.cx, &mut self.outbox, |ballot| self.chain.decided_in(ballot));
         gathering!(self).sweep();
     }
 
-    fn has_work(&self) -> bool {
-        self.mempool.has_work(self.cx.now.monotonic)
-            || self.fetcher.is_fetching()
-            || (!self.storage.wanted_pieces().is_empty() && !self.has_left())
-            || !self.proposer.is_quiet()
-    }
-
-    fn is_busy(&self) -> bool {
-        self.has_work()
-            || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&*self.app, &self.mempool, ledger))
-    }
-
     /// When the next tick is due, on the monotonic clock, if no input comes first. It is [`Duration::MAX`] if none is.
     pub fn deadline(&self) -> Duration {
         let now = self.cx.now.monotonic;
-        let must_rejoin = self.dormancy.is_queued && (self.reader.is_recent(&self.cx) || !self.mempool.is_empty());
-        if must_rejoin || (self.is_dormant() && (self.wants_tick() || self.mempool.has_work(now))) {
+        if self.is_dormant() && (self.wants_tick() || self.mempool.has_work(now)) {
             return now;
         } else if self.dormancy.is_queued {
             return Duration::MAX;
@@ -344,7 +338,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let stands_by = |&ledger: &LedgerId| self.overlay.stands_by(&self.cx, &facts!(self).ballot(ledger));
         let are_held_back =
             blocks_flow && self.cx.config.timing.on_one_host && self.cx.mine().first().is_some_and(stands_by);
-        let step = self.dormant_until().unwrap_or_else(|| self.schedule.deadline(now, blocks_flow, are_held_back));
+        let rest = self.dormant_until().or_else(|| self.paused_until());
+        let step = rest.unwrap_or_else(|| self.schedule.deadline(now, blocks_flow, are_held_back));
         let deadline = sooner.into_iter().flatten().fold(step, Duration::min);
         self.detector.expect_turn(&self.cx, deadline);
         deadline
@@ -352,7 +347,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
-        let mut outputs = egress!(self).filter(self.outbox.take());
+        let outputs = self.take_outputs();
+        let mut outputs = egress!(self).filter(outputs);
         outputs.splice(..0, self.new_row());
         if !self.cx.members.is_deserted() || facts!(self).is_handing_over() {
             return outputs;
@@ -373,11 +369,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     ///
     /// It may be ordered more than once. A marketplace's entry waits while the partition is solo.
     pub fn submit(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        submitting!(self).submit(entry)
+        self.submit_after(entry, Vec::new())
     }
 
     /// Like that, but the leader keeps it back for a moment, to order it right after the import of these transfers.
     pub fn submit_after(&mut self, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
+        self.hasten();
         submitting!(self).submit_after(entry, awaited)
     }
 
@@ -399,6 +396,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Begins a linearizable read, and returns what to ask [`Replica::read_is_fresh`] about. Later reads get no lower ids.
     pub fn begin_read(&mut self) -> u64 {
+        self.move_up();
         gossiping!(self).begin_read()
     }
 
@@ -641,6 +639,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             app: Box::new(app),
             unfinished: None,
             dormancy: Dormancy::default(),
+            shifts: Shifts::default(),
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),

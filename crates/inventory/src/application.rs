@@ -1,5 +1,7 @@
 //! What consensus calls: the inventory as an [`Application`].
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
@@ -14,6 +16,9 @@ use crate::local::opened::Opened;
 use crate::policy::restoring::Page;
 use crate::state::track::Track;
 use crate::storage::Activity;
+
+/// Each gives its partition a place in a queue.
+const DEADLINES_NAMED_MAX: usize = 64;
 
 impl Application for Inventory {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
@@ -125,6 +130,13 @@ impl Application for Inventory {
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {
         self.rules_after(&draft.links)
+    }
+
+    fn first_deadlines(&self) -> Vec<(Party, u64)> {
+        let book = &self.book.state;
+        let firsts = BTreeMap::from_iter(book.holds.firsts().take(DEADLINES_NAMED_MAX).map(|((ms, _), by)| (by.0, ms)));
+        let first = |(name, &number): (&String, &u32)| firsts.get(&number.into()).map(|&ms| (Party::account(name), ms));
+        book.summary.accounts.iter().filter_map(first).collect()
     }
 
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {

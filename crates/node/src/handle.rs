@@ -47,6 +47,7 @@ pub(crate) struct Shared<R> {
     pub reads: Arc<crate::reads::SharedReads>,
     pub loads: crate::load::Loads,
     pub setbacks: crate::setbacks::Setbacks,
+    pub openers: crate::pool::Pool,
     pub shutdown: Arc<Shutdown>,
     /// The partitions that take requests.
     pub doors: RwLock<BTreeMap<PartitionId, Arc<Mailbox<R>>>>,
@@ -78,6 +79,12 @@ impl<R> Handle<R> {
         let doors = self.0.doors.read().unwrap_or_else(PoisonError::into_inner);
         let Some(mailbox) = doors.get(&partition) else { return Err(Refused::NotRunning(request)) };
         mailbox.send(request)
+    }
+
+    /// A client waits for a partition to catch up or to merge, so that goes before other upkeep.
+    pub fn hasten(&self, partition: PartitionId) {
+        self.0.openers.hasten(partition);
+        self.0.doors.read().unwrap_or_else(PoisonError::into_inner).get(&partition).inspect(|door| door.hasten());
     }
 
     pub fn runs(&self, partition: PartitionId) -> bool {

@@ -229,11 +229,12 @@ impl<H: Hook> Launcher<H> {
         endpoint: Option<Endpoint>,
     ) {
         let (launcher, network) = (self.clone(), self.shared.network());
-        let pool = if endpoint.is_some() || birth == Birth::Unvoted { &self.pools.urgent } else { &self.pools.openers };
+        let is_urgent = endpoint.is_some() || birth == Birth::Unvoted;
+        let pool = if is_urgent { &self.pools.urgent } else { &self.pools.openers };
         // The level makes warnings name their partition even when the log shows nothing less.
         let span = tracing::error_span!(parent: None, "replica", partition = &*network.partition_name(partition));
         let _entered = span.entered();
-        pool.run(move || {
+        pool.run_for((partition.is_opened() && !is_urgent).then_some(partition), move || {
             let (shared, began) = (&launcher.shared, Instant::now());
             if shared.shutdown.has_ended() {
                 return Ok(());

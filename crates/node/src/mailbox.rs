@@ -2,6 +2,8 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use chimera_net::{Event, FRAME_BYTES_MAX, UNKNOWN_PEER_BYTES_MAX, Waker};
@@ -107,12 +109,29 @@ pub(crate) struct Mailbox<R> {
     requests: Mutex<Option<VecDeque<R>>>,
     /// What came on its common trunk while it has a worker of its own.
     forwarded: Mutex<Option<(Vec<Event>, Allowances)>>,
+    /// A client has been turned away, and will ask again.
+    has_haste: AtomicBool,
 }
 
 impl<R> Mailbox<R> {
     pub fn new(partition: PartitionId) -> Mailbox<R> {
         let requests = Some(VecDeque::new()).into();
-        Mailbox { bell: Bell(partition, Arc::default()), requests, forwarded: Mutex::default() }
+        Mailbox {
+            bell: Bell(partition, Arc::default()),
+            requests,
+            forwarded: Mutex::default(),
+            has_haste: false.into(),
+        }
+    }
+
+    pub fn hasten(&self) {
+        if !self.has_haste.swap(true, Relaxed) {
+            self.bell.ring();
+        }
+    }
+
+    pub fn take_haste(&self) -> bool {
+        self.has_haste.swap(false, Relaxed)
     }
 
     pub fn send(&self, request: R) -> Result<(), Refused<R>> {

@@ -155,6 +155,7 @@ impl<R: Send + 'static> Node<R> {
         let (connected, shutdown, doors, handovers, grow) = Default::default();
         let (duties, genesis, metrics) = (Arc::new(duties).into(), config.genesis.clone(), Metrics::new());
         let partition_count = network.partitions().len().into();
+        let pools = Pools::new(&shutdown);
         let reads_endpoint = transport.endpoint(Trunk::Reads)?;
         let shared = Arc::new(Shared {
             duties,
@@ -172,6 +173,7 @@ impl<R: Send + 'static> Node<R> {
             reads: SharedReads::new(identity, &reads_endpoint)?.into(),
             loads: Default::default(),
             setbacks: Default::default(),
+            openers: pools.openers.clone(),
             shutdown,
             doors,
             handovers,
@@ -191,7 +193,7 @@ impl<R: Send + 'static> Node<R> {
             make_hook: Box::new(make_hook),
             contacts: Default::default(),
             lookout: SharedLookout::new(&lookouts_endpoint)?,
-            pools: Pools::new(&shared.shutdown),
+            pools,
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
             memory: Default::default(),

@@ -379,7 +379,6 @@ impl<H: Hook> Partition<H> {
         self.hook.collect(replica, now);
         self.relayer.iter_mut().for_each(|relayer| relayer.before_tick(replica, now.monotonic));
         replica.tick(now);
-        self.launcher.lookout.attend(replica);
         self.handle_outputs(replica, tools)?;
 
         let now = self.now();
@@ -393,6 +392,11 @@ impl<H: Hook> Partition<H> {
             served += 1;
         }
         self.hook.turn(replica, now);
+        if self.mailbox.take_haste() {
+            replica.hasten_everywhere();
+        }
+        self.launcher.lookout.attend(replica);
+        self.users.can_wait = replica.can_wait();
         if let (&[ledger], true) = (replica.sets().ledgers(), self.launcher.validates()) {
             self.launcher.tend_invitations(ledger, replica);
         }

@@ -1,18 +1,26 @@
 //! Threads for work that blocks. They come when there is some, and go when there is none.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chimera_types::PartitionId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tracing::Span;
 
 use crate::shutdown::Shutdown;
 
 const LINGER: Duration = Duration::from_secs(8);
+static IN_LINE_MAX: LazyLock<usize> =
+    LazyLock::new(|| (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 8));
 
-type Task = (Span, Box<dyn FnOnce() -> Result<()> + Send>);
+struct Task {
+    /// The partition whose log it opens, unless somebody waits for that.
+    in_line: Option<PartitionId>,
+    span: Span,
+    work: Box<dyn FnOnce() -> Result<()> + Send>,
+}
 
 pub(crate) struct Pools {
     /// Writes of logs, and all else that a vote or a base chain waits for.
@@ -66,12 +74,29 @@ struct State {
     tasks: VecDeque<Task>,
     /// The tasks that wait or run.
     unfinished: usize,
+    /// How many run that weren't in line, and how many that were.
+    running: [usize; 2],
     threads: usize,
 }
 
 impl Pool {
     /// An error or a panic ends the node.
     pub fn run(&self, task: impl FnOnce() -> Result<()> + Send + 'static) {
+        self.run_for(None, task);
+    }
+
+    /// Has a partition that is in line opened at once.
+    pub fn hasten(&self, partition: PartitionId) {
+        let tasks = &mut self.0.state.lock().tasks;
+        let place = tasks.iter().position(|task| task.in_line == Some(partition));
+        if let Some(task) = place.and_then(|place| tasks.remove(place)) {
+            tasks.push_front(Task { in_line: None, ..task });
+            self.0.has_work.notify_one();
+        }
+    }
+
+    /// A start opens thousands of logs. Those that are `in_line` leave half of the cores, and wait for all other tasks.
+    pub fn run_for(&self, in_line: Option<PartitionId>, task: impl FnOnce() -> Result<()> + Send + 'static) {
         let mut state = self.0.state.lock();
         if state.threads <= state.unfinished && state.threads < self.0.threads_max {
             let pool = self.0.clone();
@@ -82,9 +107,16 @@ impl Pool {
             }
         }
         state.unfinished += 1;
-        state.tasks.push_back((Span::current(), Box::new(task)));
+        state.tasks.push_back(Task { in_line, span: Span::current(), work: Box::new(task) });
         drop(state);
         self.0.has_work.notify_one();
+    }
+}
+
+impl State {
+    fn may_begin_next(&self) -> bool {
+        let has_room = || self.running[0] == 0 && self.running[1] < *IN_LINE_MAX;
+        self.tasks.front().is_some_and(|task| task.in_line.is_none() || has_room())
     }
 }
 
@@ -92,14 +124,45 @@ impl Inner {
     fn serve(&self) {
         let mut state = self.state.lock();
         loop {
-            self.has_work.wait_while_for(&mut state, |state| state.tasks.is_empty(), LINGER);
-            let Some((span, task)) = state.tasks.pop_front() else { break };
-            MutexGuard::unlocked(&mut state, || span.in_scope(|| self.shutdown.guard(self.name, task)));
+            // After this wait it takes a task that is in line too, so one that hangs stops no others.
+            self.has_work.wait_while_for(&mut state, |state| !state.may_begin_next(), LINGER);
+            let Some(Task { in_line, span, work }) = state.tasks.pop_front() else { break };
+            state.running[usize::from(in_line.is_some())] += 1;
+            if state.may_begin_next() {
+                self.has_work.notify_one();
+            }
+            MutexGuard::unlocked(&mut state, || span.in_scope(|| self.shutdown.guard(self.name, work)));
+            state.running[usize::from(in_line.is_some())] -= 1;
             state.unfinished -= 1;
             if state.unfinished == 0 {
                 self.is_done.notify_all();
             }
         }
         state.threads -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_somebody_waits_for_is_opened_while_those_before_it_are_held_up() {
+        let (pools, gate) = (Pools::new(&Arc::default()), Arc::new(Mutex::new(())));
+        let ((opened, order), shut) = (mpsc::channel(), gate.lock());
+        for number in 0..100 {
+            let (gate, opened) = (gate.clone(), opened.clone());
+            pools.openers.run_for(Some(PartitionId::listed(number)), move || {
+                drop((number < 99).then(|| gate.lock()));
+                Ok(opened.send(number)?)
+            });
+        }
+        pools.openers.hasten(PartitionId::listed(99));
+        assert_eq!(order.recv_timeout(Duration::from_secs(60)), Ok(99));
+        drop(shut);
+        pools.wait();
+        assert_eq!(order.try_iter().count(), 99);
     }
 }

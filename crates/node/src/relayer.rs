@@ -3,6 +3,8 @@
 //! Each partition has a relayer. The driver shows it every output, calls [`Relayer::before_tick`] and [`Relayer::turn`]
 //! around every tick, and gives each parcel that this returns to [`Relayer::accept`] of the partition named with it. Nothing
 //! is stored: after a restart the relayers derive the same parcels from the replicas' state.
+//!
+//! A handover, and other news that goes to many partitions at once, is upkeep. Its parcel waits here for the replica's shift.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +29,8 @@ const ACKNOWLEDGMENT_DELAY: [Duration; 2] = [Duration::from_secs(3), Duration::f
 /// How much of one channel waits in the destination's replica. A partition that is stuck is given no more.
 const EXPORTS_CARRIED_MAX: usize = 8;
 const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
+/// News for up to so many partitions goes at once.
+const PROMPT_EXPORTS_MAX: usize = 8;
 /// Of the blocks that one turn has decided. More come only while a replica catches up, and nobody will import from those.
 const DECISIONS_SHARED_MAX: usize = 16;
 
@@ -113,10 +117,14 @@ pub struct Relayer {
     /// Parcels that the replica hasn't taken yet, and whether they are worth another try.
     waiting: BTreeMap<Slot, Parcel>,
     retry: bool,
+    /// Some of them wait for a shift.
+    awaits_shift: bool,
     /// An entry was dropped, perhaps because the destination has since learned of another set than its proof's.
     dropped: bool,
     /// Exports that the replica took and may not have ordered yet.
     carried: BTreeMap<Slot, Vec<Carried>>,
+    /// The same for handovers, by the set that each brings in.
+    handovers: BTreeMap<SetId, Hash>,
     deferred: BTreeMap<Slot, Deferred>,
     /// The slots whose parcels have come since the last turn.
     fresh: BTreeSet<Slot>,
@@ -135,8 +143,10 @@ impl Relayer {
             decided: None,
             waiting: BTreeMap::new(),
             retry: false,
+            awaits_shift: false,
             dropped: false,
             carried: BTreeMap::new(),
+            handovers: BTreeMap::new(),
             deferred: BTreeMap::new(),
             fresh: BTreeSet::new(),
             sealing: BTreeMap::new(),
@@ -227,6 +237,7 @@ impl Relayer {
             done.extend(carried.extract_if(.., |it| inventory.has_imported(&it.export)).flat_map(|it| it.entries));
             !carried.is_empty()
         });
+        done.extend(self.handovers.extract_if(.., |&set, _| replica.sets().has_reached(set)).map(|(_, entry)| entry));
         done.iter().for_each(|entry| replica.stop_carrying(entry));
     }
 
@@ -252,6 +263,7 @@ impl Relayer {
         }
         self.defer_acknowledgments(replica.app().borrow(), now);
         self.retry |= self.end_deferrals(ACKNOWLEDGMENT_DELAY[1], now);
+        self.retry |= replica.is_on_shift() && std::mem::take(&mut self.awaits_shift);
         if std::mem::take(&mut self.retry) {
             self.forget_imported(replica);
             self.deliver_waiting(replica);
@@ -377,12 +389,49 @@ impl Relayer {
             Content::Evidence(_, accusation) => replica.carry(accusation.entry()) != Err(Refusal::Overloaded),
             // One at a time, since each is decided by the set that the one before brings in.
             Content::Handovers(_, sets) => {
-                let _ = sets.handover(next).map(|handover| replica.carry(Entry::Handover(handover)));
+                if let Some(handover) = sets.handover(next)
+                    && !self.must_wait(replica, next.ledger, handover.header.draft.time_ms)
+                    && let Ok(entry) = replica.carry(Entry::Handover(handover))
+                {
+                    self.handovers.insert(next, entry);
+                }
                 !sets.has_reached(next)
             }
-            Content::Export(export) => import(replica, export, self.carried.entry(parcel.slot()).or_default()),
+            Content::Export(export)
+                if is_upkeep(replica.app().borrow(), export)
+                    && self.must_wait(replica, export.ledger, export.time_ms()) =>
+            {
+                false
+            }
+            Content::Export(export) => {
+                // Units wait for the handover to the set that has sent them.
+                let inventory: &Inventory = replica.app().borrow();
+                if inventory.lags_behind(export) && brings_units(inventory, export) {
+                    replica.hasten();
+                }
+                import(replica, export, self.carried.entry(parcel.slot()).or_default())
+            }
         }
     }
+
+    fn must_wait<A: Application, D: Disk>(
+        &mut self,
+        replica: &mut Replica<A, D>,
+        ledger: LedgerId,
+        time_ms: u64,
+    ) -> bool {
+        let must_wait = !replica.takes_news(ledger, time_ms);
+        self.awaits_shift |= must_wait;
+        must_wait
+    }
+}
+
+fn is_upkeep(inventory: &Inventory, export: &Export) -> bool {
+    export.among > PROMPT_EXPORTS_MAX && !brings_units(inventory, export) && !inventory.imports(export).is_empty()
+}
+
+fn brings_units(inventory: &Inventory, export: &Export) -> bool {
+    export.brings_units(inventory.received_so_far(export.ledger, export.from))
 }
 
 /// Returns whether the replica has all that the export holds for it.

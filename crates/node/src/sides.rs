@@ -169,6 +169,7 @@ impl<H: Hook> Launcher<H> {
             tracing::warn!("{error:#}");
         }
         self.wake(partition);
+        self.pools.openers.hasten(partition);
     }
 
     fn start_left_side(self: &Arc<Self>, partition: PartitionId) -> Result<()> {

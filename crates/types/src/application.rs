@@ -224,6 +224,11 @@ pub trait Application {
         crate::Rules::LATEST.number()
     }
 
+    /// The parties whose holds end first, each with that time.
+    fn first_deadlines(&self) -> Vec<(Party, u64)> {
+        Vec::new()
+    }
+
     /// When a ledger that is solo should make a block even if it has no entries.
     fn solo_due_ms(&self, _ledger: LedgerId) -> Option<u64> {
         None

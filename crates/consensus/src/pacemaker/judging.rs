@@ -126,6 +126,11 @@ impl Pacemaker {
                 TimeoutReason::BlocksRefused,
             ),
             (self.has_lost_partner(cx, detector, ledger), TimeoutReason::PartnerAbsent),
+            // The process has found that out once, for all of its partitions.
+            (
+                pace.view.1 == 0 && !cx.known_dark.is_empty() && (missed || situation.has_block_due),
+                TimeoutReason::PartnerAbsent,
+            ),
             (pace.view.1 == 0 && self.misses_a_side(cx, detector, ledger), TimeoutReason::PartnerAbsent),
             (apart, TimeoutReason::PartnerLeft),
             (situation.restarted, TimeoutReason::Restarted),
@@ -255,14 +260,15 @@ impl Pacemaker {
         let (pace, shared) = (&self.paces[&ledger], cx.ledgers().len() > 1);
         let gone = matches!(failure, Some(TimeoutReason::LeaderDown | TimeoutReason::LeaderSilent));
         let strikes = pace.history.strikes + if gone { 1 } else { STRIKES_PER_FAILURE };
-        let alone = shared && (pace.view.1 > 0 || strikes >= STRIKES_MAX || situation.needs_solo || situation.shunned);
+        let is_hopeless = situation.shunned || !cx.known_dark.is_empty();
+        let alone = shared && (pace.view.1 > 0 || strikes >= STRIKES_MAX || situation.needs_solo || is_hopeless);
         let wait = self.certificate_wait(cx, detector, ledger);
         let has_waited =
             |time: Duration| pace.failed_at.is_some_and(|at| cx.now.monotonic >= detector.end_of(at, time));
         let for_round = shared
             && (has_waited(if alone { Duration::ZERO } else { wait }) || self.has_lost_partner(cx, detector, ledger));
         // A round that gets no certificate may lack only validators who are waiting in the next term.
-        let for_term = !situation.shunned
+        let for_term = !is_hopeless
             && !situation.partly_rejoining
             && (failure.is_none() || !alone || has_waited(SHORT_VIEW_DEADLINES * wait));
         [for_term.then_some(Exit::Term), for_round.then_some(Exit::Round)].into_iter().flatten().collect()

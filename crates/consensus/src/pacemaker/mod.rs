@@ -5,6 +5,7 @@
 //! a round's *timeout certificate*, and one of every ledger is a term's. The numbers cite "Changing the leader" in
 //! this crate's `README.md`.
 
+mod budget;
 mod certificates;
 mod judging;
 mod tenure;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
+pub(crate) use self::budget::{Budget, pause};
 use self::certificates::{TermQuorums, is_credible};
 use self::judging::late_at;
 pub(crate) use self::tenure::Fitness;
@@ -67,6 +69,8 @@ pub(crate) struct Situation {
     pub shunned: bool,
     /// Whether this ledger has a quorum present and a partner hasn't, if the leader has said who is absent.
     pub lacks_partner: Option<bool>,
+    /// A partner is known to be dark, and the state calls for a block.
+    pub has_block_due: bool,
     /// No term can build on the ledger's highest polka.
     pub needs_solo: bool,
     /// How many times as long as usual a solo round should last.

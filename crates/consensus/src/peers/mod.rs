@@ -78,6 +78,8 @@ pub(crate) struct FailureDetector {
     sampled_delay: Duration,
     common_delay: Duration,
     ambient_delay: Duration,
+    /// The margin is at least this many times the least, and chores are as much slowed, for the process's own backlog.
+    leniency: u32,
     /// The longest that a leader's heartbeat has been overdue lately.
     stall: Longest,
     /// Those of joint ballots, and those of solo rounds. Quick blocks of one kind say nothing about the other.
@@ -250,7 +252,7 @@ impl FailureDetector {
 
     pub fn slowdown(&self) -> u32 {
         let common = (DELAYS_PER_MARGIN * self.common_delay).as_millis() / MARGIN_MIN.as_millis();
-        self.slowdown.times().max(common.min(SLOWDOWN_MAX.into()) as u32)
+        self.slowdown.times().max(common.min(SLOWDOWN_MAX.into()) as u32).max(self.leniency)
     }
 
     pub fn is_slowed(&self) -> bool {
@@ -405,6 +407,10 @@ impl FailureDetector {
         }
     }
 
+    pub fn set_leniency(&mut self, times: u32) {
+        self.leniency = times.min(SLOWDOWN_MAX);
+    }
+
     pub fn ambient_delay(&self) -> Duration {
         self.ambient_delay
     }
@@ -433,6 +439,7 @@ impl FailureDetector {
     pub fn measured_margin(&self, cx: &Context) -> Duration {
         (DELAYS_PER_MARGIN * self.ambient_delay)
             .max(STALLS_PER_MARGIN * self.stall.get(cx.now.monotonic))
+            .max(MARGIN_MIN * self.leniency)
             .clamp(MARGIN_MIN, MARGIN_MAX)
             .max(self.proven_margin(cx))
     }

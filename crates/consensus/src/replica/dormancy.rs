@@ -9,18 +9,18 @@ use std::time::Duration;
 use chimera_types::{Application, Disk, Hash, Identity, LedgerId, SetId};
 
 use super::Replica;
-use crate::Message;
 use crate::durations::DIGEST_INTERVAL;
 use crate::duties::Asker;
 use crate::facts::facts;
-use crate::lookout::{Rejoining, Report};
+use crate::lookout::Report;
 use crate::steps::contacts::contacts;
 use crate::steps::gossiping::gossiping;
+use crate::upkeep::Lane;
 
 #[derive(Default)]
 pub(super) struct Dormancy {
     pub is_dormant: bool,
-    /// It has restarted, and does nothing unasked until there is work or its turn to rejoin comes.
+    /// It has just started, and does nothing unasked until its first shift.
     pub is_queued: bool,
     /// The ledgers of which the process hears no quorum.
     pub dark: Vec<LedgerId>,
@@ -50,29 +50,46 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.dormancy.silent.contains(validator)
     }
 
+    pub(super) fn has_work(&self) -> bool {
+        self.mempool.has_work(self.cx.now.monotonic)
+            || self.fetcher.is_fetching()
+            || (!self.storage.wanted_pieces().is_empty() && !self.has_left())
+            || !self.proposer.is_quiet()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.has_work()
+            || self.cx.mine().iter().any(|&ledger| facts!(self).awaits_progress(&*self.app, &self.mempool, ledger))
+    }
+
     /// Whether some ledgers are dark, and all others have gone solo. No vote for a term can succeed until those are back.
-    fn awaits_partner(&self) -> bool {
+    pub(super) fn awaits_partner(&self) -> bool {
         let (dark, ledgers) = (&self.dormancy.dark, self.cx.ledgers());
         (1..ledgers.len()).contains(&dark.len())
             && ledgers.iter().all(|ledger| dark.contains(ledger) || self.pacemaker.view(*ledger).1 > 0)
     }
 
     /// The ledgers whose leaders this replica depends on, and can expect anything of.
-    fn live_ledgers(&self) -> impl Iterator<Item = LedgerId> {
+    pub(super) fn live_ledgers(&self) -> impl Iterator<Item = LedgerId> {
         let dark = if self.awaits_partner() { &self.dormancy.dark[..] } else { &[] };
         self.cx.served().iter().copied().filter(|ledger| !dark.contains(ledger))
     }
 
+    /// Whether this validator waits for a ledger to decide a block, or to record a verdict.
+    pub(super) fn expects_block(&self, ledger: LedgerId) -> bool {
+        let facts = facts!(self);
+        let awaits_verdict =
+            || facts.unrecorded_verdict(ledger).is_some() && facts.affords_empty_blocks(ledger, Asker::Voter);
+        self.cx.mine().contains(&ledger)
+            && (facts.awaits_progress(&*self.app, &self.mempool, ledger) || awaits_verdict())
+    }
+
     pub(super) fn may_be_dormant(&self) -> bool {
         let (cx, facts) = (&self.cx, facts!(self));
-        let awaits_verdict =
-            |ledger| facts.unrecorded_verdict(ledger).is_some() && facts.affords_empty_blocks(ledger, Asker::Voter);
         let is_calm = |ledger| {
-            let votes = cx.mine().contains(&ledger);
             self.has_dormant_leader(ledger)
                 && self.has_started(ledger)
-                && !(votes && facts.awaits_progress(&*self.app, &self.mempool, ledger))
-                && !(votes && awaits_verdict(ledger))
+                && !self.expects_block(ledger)
                 && !(self.is_joint() && self.pacemaker.wants_another_view(ledger))
                 && self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0)
         };
@@ -82,7 +99,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.live_ledgers().all(is_calm)
             && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
             && cx.ledgers().iter().all(|&ledger| facts.has_caught_up(ledger))
-            && !(self.reader.needs_news(cx) || self.is_block_due() || cx.members.has_rivals())
+            && !(self.reader.needs_news(cx) || self.is_block_due(Asker::Voter) || cx.members.has_rivals())
     }
 
     /// Whether the leader makes its blocks without heartbeats, and this replica has nothing against it.
@@ -147,33 +164,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When it needs its next step, unless it is awake or its disk needs the usual ones.
     pub(super) fn dormant_until(&self) -> Option<Duration> {
         let repeats_vote = || self.quota.needs_snapshot() && self.storage.snapshots().uncertified().is_some();
-        let due = || [self.block_due_at(), self.mempool.work_at(self.cx.now.monotonic)].into_iter().flatten().min();
+        let due = || {
+            [self.block_due_at(Asker::Voter), self.mempool.work_at(self.cx.now.monotonic)].into_iter().flatten().min()
+        };
         (self.dormancy.is_dormant && !self.storage.has_chores(self.has_left()) && !repeats_vote())
             .then(|| due().unwrap_or(Duration::MAX))
     }
 
     /// When the state calls for a block, as at a hold's end. A validator must then see to it that its leader makes one.
-    fn block_due_at(&self) -> Option<Duration> {
-        let (facts, now) = (facts!(self), self.cx.now);
-        let due_ms = |ledger| facts.block_due_ms(&*self.app, &facts.ballot(ledger), Asker::Voter);
-        let due_ms = self.live_ledgers().filter(|ledger| self.cx.mine().contains(ledger)).filter_map(due_ms).min()?;
+    fn block_due_at(&self, asker: Asker) -> Option<Duration> {
+        let (due_ms, now) = (self.block_due_ms(asker)?, self.cx.now);
         Some(now.monotonic + Duration::from_millis(due_ms.saturating_sub(now.wall_ms)))
     }
 
-    pub(super) fn is_block_due(&self) -> bool {
-        self.block_due_at() == Some(self.cx.now.monotonic)
+    pub(super) fn block_due_ms(&self, asker: Asker) -> Option<u64> {
+        let facts = facts!(self);
+        let due_ms = |ledger| facts.block_due_ms(&*self.app, &facts.ballot(ledger), asker);
+        self.live_ledgers().filter(|ledger| self.cx.mine().contains(ledger)).filter_map(due_ms).min()
     }
 
-    /// Followers greet a restarted validator in all of its partitions at once, which shows no work in any.
-    pub(super) fn rejoin_if_needed_for(&mut self, from: &Identity, message: &Message) {
-        let shows_work = match message {
-            Message::Submit(_) | Message::SubmitAfter(..) | Message::Complain(_) | Message::Reading => true,
-            Message::RollCall(_) => false,
-            _ => self.is_validator(from),
-        };
-        if self.dormancy.is_queued && shows_work && *from != self.cx.me {
-            self.begin_rejoining();
-        }
+    pub(super) fn is_block_due(&self, asker: Asker) -> bool {
+        self.block_due_at(asker) == Some(self.cx.now.monotonic)
     }
 
     /// What a follower has told a validator may be lost. Either may be this replica.
@@ -184,9 +195,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(crate) fn report(&mut self) -> Report {
-        let is_rejoining = self.cx.mine().iter().any(|&ledger| !self.rejoin.is_ready(ledger));
         if !std::mem::replace(&mut self.cx.has_lookout, true) {
-            self.dormancy.is_queued = is_rejoining && self.cx.ledgers().len() > 1;
+            let is_rejoining = self.cx.mine().iter().any(|&ledger| !self.rejoin.is_ready(ledger));
+            let follows = self.cx.mine().is_empty() && self.cx.config.partition.is_opened();
+            self.dormancy.is_queued = (is_rejoining || follows) && !self.may_begin(Lane::Start, 0);
         }
         let latest = || self.cx.ledgers().iter().map(|&ledger| self.cx.sets().latest(ledger).id);
         let validators = (!latest().eq(self.dormancy.sets.iter().copied())).then(|| {
@@ -196,12 +208,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Report {
             is_dormant: self.is_dormant(),
             follows: self.cx.mine().is_empty(),
-            is_watchful: !self.is_joint() || self.cx.ledgers().len() == 1,
-            rejoining: match (self.dormancy.is_queued, is_rejoining) {
-                (true, _) => Rejoining::Queued,
-                (_, true) => Rejoining::UnderWay,
-                _ => Rejoining::No,
-            },
+            is_watchful: !self.is_joint() || self.cx.ledgers().len() == 1 || self.has_upkeep(),
+            is_queued: self.dormancy.is_queued,
+            progress: self.headway(),
             delay: self.detector.sampled_delay(&self.cx).filter(|_| self.cx.config.partition.is_opened()),
             validators,
             digest: self.new_digest().map(|digest| (digest, self.followers.admitted(&*self.app).collect())),
@@ -230,14 +239,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// The process doesn't hear these validators. A replica that was awake has its own, quicker ways to tell.
     pub(crate) fn on_silent(&mut self, silent: &[Identity], has_woken: bool) {
         (self.dormancy.stirred_at, self.dormancy.silent) = (self.cx.now.monotonic, silent.into());
-        let everyone = self.cx.members.everyone();
-        let heard = (0..everyone.committee.members().len()).filter(|&seat| !silent.contains(&everyone.member(seat)));
-        let quorate = everyone.committee.quorate(heard);
-        let dark = Vec::from_iter(self.cx.ledgers().iter().copied().filter(|ledger| !quorate.contains(ledger)));
-        if dark != self.dormancy.dark {
-            self.dormancy.dark = dark;
-            self.look_again();
-        }
+        self.review_dark();
         // Every pull may need a base chain, and there are few, so those don't wait for work to replace a leader.
         if let &[ledger] = self.cx.ledgers()
             && let leader = self.pacemaker.leader(&self.cx, ledger)
@@ -254,14 +256,27 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    pub(crate) fn begin_rejoining(&mut self) {
-        self.dormancy.is_queued = false;
-        self.look_again();
+    /// The ledgers that have no quorum without these validators.
+    pub(super) fn dark_without(&self, silent: &[Identity]) -> Vec<LedgerId> {
+        let everyone = self.cx.members.everyone();
+        let heard = (0..everyone.committee.members().len()).filter(|&seat| !silent.contains(&everyone.member(seat)));
+        let quorate = everyone.committee.quorate(heard);
+        self.cx.ledgers().iter().copied().filter(|ledger| !quorate.contains(ledger)).collect()
+    }
+
+    /// A dormant replica goes on taking a ledger that has returned for dark, until its shift comes for the merge.
+    pub(super) fn review_dark(&mut self) {
+        let dark = self.dark_without(&self.dormancy.silent);
+        let returned = self.dormancy.dark.iter().copied().find(|ledger| !dark.contains(ledger));
+        let awaited = returned.filter(|_| self.dormancy.is_dormant && self.awaits_partner());
+        if dark != self.dormancy.dark && awaited.is_none_or(|ledger| self.may_begin(Lane::Outage(ledger), 0)) {
+            self.dormancy.dark = dark;
+            self.look_again();
+        }
     }
 
     /// A validator's digest differs from this replica's, or it may have forgotten this follower.
     pub(crate) fn compare_with(&mut self, peer: Identity) {
-        self.dormancy.is_queued = false;
         if self.cx.mine().is_empty() {
             self.credentials.show_again(&peer);
             self.subscriptions.renew(&mut self.outbox, peer);
@@ -270,7 +285,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.look_again();
     }
 
-    fn look_again(&mut self) {
+    pub(super) fn look_again(&mut self) {
         self.schedule.want_tick();
         self.schedule.step_at(self.cx.now.monotonic);
     }

@@ -26,7 +26,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         self.schedule.want_tick();
         if let Some(finding) = self.rejoin.on_birth(&self.cx, set, standing) {
-            self.dormancy.is_queued &= standing != Standing::Ready;
+            if self.dormancy.is_queued && standing == Standing::Ready {
+                self.begin_shift();
+            }
             rejoining!(self).act_on(finding);
             self.outbox.emit(Output::Changed);
         }

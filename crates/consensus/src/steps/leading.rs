@@ -159,5 +159,5 @@ pub(crate) fn deadline(
 }
 
 fn heartbeat_due(facts: Facts, proposer: &Proposer) -> Option<Duration> {
-    proposer.heartbeat_due(facts.cx, |ballot| facts.chain.decided_in(ballot))
+    proposer.heartbeat_due(facts.cx, |ballot| facts.chain.decided_in(ballot)).filter(|_| !facts.cx.is_paused)
 }

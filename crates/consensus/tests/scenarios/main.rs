@@ -3,6 +3,7 @@
 mod archives;
 mod catching_up;
 mod cluster;
+mod crowd;
 mod disks;
 mod dormancy;
 mod fakes;
@@ -28,6 +29,7 @@ mod slow_blocks;
 mod snapshots;
 mod standbys;
 mod standings;
+mod storms;
 mod verdicts;
 mod waste;
 

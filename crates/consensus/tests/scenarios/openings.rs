@@ -33,16 +33,19 @@ pub fn hand_over(
     informed: Range<usize>,
 ) -> Arc<ValidatorSet> {
     let base = cluster.lineages[informed.start].of(&cluster.network, ledger);
-    let old = base.latest(ledger);
-    let Handover { set, mut header, decision } =
-        Handover::opening(base.partition(), set(ledger, old.id.epoch + 1, members));
+    let handover = signed_handover(&base, set(ledger, base.latest(ledger).id.epoch + 1, members));
+    informed.for_each(|index| assert_eq!(cluster.lineages[index].adopt(&cluster.network, &handover), Ok(true)));
+    handover.set.clone()
+}
+
+pub fn signed_handover(base: &Sets, next: Arc<ValidatorSet>) -> Arc<Handover> {
+    let old = base.latest(next.id.ledger);
+    let Handover { set, mut header, decision } = Handover::opening(base.partition(), next);
     (header.draft.height, header.draft.links[0].set) = (set.id.epoch.into(), old.id);
     let ballot = Ballot { sets: vec![old.id], ..decision.statement.ballot };
     let statement = Statement { kind: Kind::TwoA, ballot, height: header.draft.height, block: header.hash() };
     let signers = (0..GATEWAY).map(secret).filter(|key| old.weight_of(&key.identity()) > 0);
-    let handover = Arc::new(Handover { set: set.clone(), header, decision: signed_by(&base, statement, signers) });
-    informed.for_each(|index| assert_eq!(cluster.lineages[index].adopt(&cluster.network, &handover), Ok(true)));
-    set
+    Arc::new(Handover { set, header, decision: signed_by(base, statement, signers) })
 }
 
 fn decided(cluster: &mut Cluster, index: usize, ledger: LedgerId) -> Height {

@@ -305,6 +305,7 @@ impl<'a> Intake<'a> {
             && self.router.route(partition).solo.load(Relaxed)
             && !(operator.is_none() && self.shared.sides.is_beginning(partition, None))
         {
+            self.router.hasten(partition);
             return Err(errors::solo());
         }
         let gates = self.router.gates(partition, operator)?;

@@ -81,6 +81,7 @@ impl Router {
             return Ok(false);
         }
         self.shared.node().inspect(|node| node.expect(partition));
+        self.hasten(partition);
         if !self.shared.runs(partition) {
             self.routes.confirm(partition);
             return Err(self.not_ready(partition));
@@ -199,12 +200,18 @@ impl Router {
         }
     }
 
+    /// For a partition that turns a client away until it has caught up or merged.
+    pub fn hasten(&self, partition: PartitionId) {
+        self.shared.node().inspect(|node| node.hasten(partition));
+    }
+
     /// Why a partition that isn't ready can't be served here.
     pub fn not_ready(&self, partition: PartitionId) -> OpError {
         if self.shared.health.is_unknown_in(partition) {
             return troubles::shut_out(&self.shared, partition);
         }
         if self.shared.runs(partition) && !self.route(partition).closed.load(Relaxed) {
+            self.hasten(partition);
             return errors::behind();
         }
         let message = format!("this node does not replicate {}", self.shared.network().partition_name(partition));

@@ -129,6 +129,9 @@ impl Turn<'_> {
         let (Parts { batchers, pulls, queries, recalls, reporter, jobs, .. }, context) =
             (&mut *self.parts, &mut self.context);
         self.router.route(context.partition).inbox.take(jobs);
+        if jobs.iter().any(|job| matches!(job, Job::Write(_) | Job::PullTask(_) | Job::Query(_))) {
+            context.replica.hasten();
+        }
         for job in jobs.drain(..) {
             match job {
                 Job::Write(write) => {

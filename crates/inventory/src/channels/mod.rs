@@ -205,6 +205,13 @@ pub struct Transfer {
     pub bytes: Bytes,
 }
 
+impl Transfer {
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || Item::deserialize(&mut rest).ok())
+    }
+}
+
 /// Stands for the side's own epoch, so that a handover changes no status.
 pub const PRESENT_EPOCH: Epoch = Epoch::MAX;
 
@@ -316,10 +323,8 @@ impl Channel {
     /// The outbox's items beyond the first `received` transfers, each with the count of transfers up to its own.
     pub fn undelivered(&self, received: u64) -> impl Iterator<Item = (u64, Item)> {
         let transfers = (self.acknowledged() + 1..).zip(self.outbox.iter());
-        transfers.filter(move |&(count, _)| count > received).flat_map(|(count, transfer)| {
-            let mut rest = &transfer.bytes[..];
-            std::iter::from_fn(move || Some((count, Item::deserialize(&mut rest).ok()?)))
-        })
+        let missing = transfers.filter(move |&(count, _)| count > received);
+        missing.flat_map(|(count, transfer)| transfer.items().map(move |item| (count, item)))
     }
 
     /// Drops the transfers among the first `received`.

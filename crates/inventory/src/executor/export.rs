@@ -66,6 +66,8 @@ pub struct Export {
     pub ledger: LedgerId,
     pub from: PartitionId,
     pub to: PartitionId,
+    /// How many were made at once.
+    pub among: usize,
     proof: Proof,
     head: ChannelHead,
     shown: Shown,
@@ -99,6 +101,17 @@ impl Export {
     /// Those of its source.
     pub fn sets(&self) -> &Arc<Sets> {
         &self.sets
+    }
+
+    /// That of the block which proves it.
+    pub fn time_ms(&self) -> u64 {
+        self.proof.header.draft.time_ms
+    }
+
+    /// Whether units are among its transfers after the first `received`. A booking or a move waits for those.
+    pub fn brings_units(&self, received: u64) -> bool {
+        let missing = self.outbox.iter().rev().take(self.head.sent.saturating_sub(received) as usize);
+        missing.flat_map(Transfer::items).any(|item| matches!(item, Item::Units(_) | Item::Onward(..)))
     }
 
     pub fn may_reveal(&self) -> bool {
@@ -151,6 +164,8 @@ impl Inventory {
         let others =
             Vec::from_iter(join_all(roots(&|other| other < ledger)).into_iter().chain(roots(&|other| other > ledger)));
         let (sets, seal_keys) = (Arc::new(sets.clone()), SealKeys::of(ledger, own).filter(|_| self.sides.len() == 1));
+        let destinations = Vec::from_iter(changed.filter(has_news));
+        let among = destinations.len();
         let export = |to: PartitionId| {
             let Channel { head, outbox, .. } = own.channels[&to].clone();
             let shown = match executed.commitment.clone() {
@@ -161,9 +176,9 @@ impl Inventory {
                 Commitment::List { heads, extracts } => Shown::All(heads, extracts),
             };
             let (proof, seal_keys, sets) = (proof.clone(), seal_keys.clone(), sets.clone());
-            Export { ledger, from: self.partition, to, proof, head, shown, outbox, seal_keys, sets }
+            Export { ledger, from: self.partition, to, among, proof, head, shown, outbox, seal_keys, sets }
         };
-        changed.filter(has_news).map(export).collect()
+        destinations.into_iter().map(export).collect()
     }
 
     /// Takes the sets of this validator's replica of a shared partition, with which a base chain checks imports from there.

@@ -4,9 +4,9 @@
 //! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy.
 
 mod common;
+mod housekeeping;
 mod links;
 mod rota;
-mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,10 +18,10 @@ use chimera_types::PartitionId;
 
 use self::common::Usage;
 pub(crate) use self::common::{Arrival, Porch, start_common};
+use self::housekeeping::Housekeeping;
 pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
 use self::rota::Rota;
 pub(crate) use self::rota::Users;
-use self::upkeep::Upkeep;
 use crate::Hook;
 use crate::journals::SharedLog;
 use crate::launcher::Launcher;
@@ -64,7 +64,7 @@ struct Worker<H: Hook> {
     ready: Rota,
     /// Of the events that wait for their visits.
     waiting_bytes: usize,
-    upkeep: Upkeep,
+    housekeeping: Housekeeping,
 }
 
 impl<H: Hook> Worker<H> {
@@ -72,7 +72,17 @@ impl<H: Hook> Worker<H> {
         launcher.shared.shutdown.wake_at_end(trunk, Some(calls.waker.clone()));
         let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None };
         let (residents, agenda, ready) = Default::default();
-        Ok(Worker { launcher, trunk, calls, tools, residents, agenda, ready, waiting_bytes: 0, upkeep: Upkeep::new()? })
+        Ok(Worker {
+            launcher,
+            trunk,
+            calls,
+            tools,
+            residents,
+            agenda,
+            ready,
+            waiting_bytes: 0,
+            housekeeping: Housekeeping::new()?,
+        })
     }
 
     fn has_ended(&self) -> bool {
@@ -106,8 +116,13 @@ impl<H: Hook> Worker<H> {
 
     /// Sleeps until there is something to do, or `until`. Calls those that were rung or are due, and leaves the events to the caller.
     fn wait(&mut self, until: Option<Instant>, events: &mut Vec<Event>) -> Result<()> {
-        let due =
-            self.agenda.first().map(|(due, _)| *due).into_iter().chain(until).fold(self.upkeep_due(), Instant::min);
+        let due = self
+            .agenda
+            .first()
+            .map(|(due, _)| *due)
+            .into_iter()
+            .chain(until)
+            .fold(self.housekeeping_due(), Instant::min);
         self.tools.links.poll(if self.ready.is_empty() { due } else { Instant::now() }, events)?;
         let (now, called) = (Instant::now(), std::mem::take(&mut *self.calls.partitions.lock()));
         self.tools.rate_limiter.begin_round(now);

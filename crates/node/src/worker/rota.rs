@@ -12,20 +12,24 @@ const USE_LIFE_MS: u64 = 10_000;
 
 /// The parties that have lately had entries in a partition, each with the time of its last.
 #[derive(Default)]
-pub(crate) struct Users(BTreeMap<Party, u64>);
+pub(crate) struct Users {
+    parties: BTreeMap<Party, u64>,
+    /// It only has upkeep to do, which takes none of their turns.
+    pub can_wait: bool,
+}
 
 impl Users {
     pub fn note_block(&mut self, authors: &[Party], time_ms: u64) {
         if !authors.is_empty() {
-            self.0.retain(|_, last_ms| time_ms < last_ms.saturating_add(USE_LIFE_MS));
-            self.0.extend(authors.iter().map(|&author| (author, time_ms)));
+            self.parties.retain(|_, last_ms| time_ms < last_ms.saturating_add(USE_LIFE_MS));
+            self.parties.extend(authors.iter().map(|&author| (author, time_ms)));
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Rota {
-    /// None is empty. The partitions without users have one together.
+    /// None is empty. The partitions without users, and those that can wait, have one together.
     queues: BTreeMap<Option<Party>, VecDeque<PartitionId>>,
     last_turn: Option<Party>,
 }
@@ -33,7 +37,8 @@ pub(super) struct Rota {
 impl Rota {
     /// It joins the shortest of its users' queues, so no party can slow another down by using the same partition.
     pub fn push(&mut self, partition: PartitionId, users: &Users) {
-        let user = users.0.keys().copied().min_by_key(|&user| self.queues.get(&Some(user)).map_or(0, VecDeque::len));
+        let parties = users.parties.keys().copied().filter(|_| !users.can_wait);
+        let user = parties.min_by_key(|&user| self.queues.get(&Some(user)).map_or(0, VecDeque::len));
         self.queues.entry(user).or_default().push_back(partition);
     }
 

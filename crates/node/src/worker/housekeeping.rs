@@ -25,7 +25,7 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(5);
 const SCRUBS_PER_PAUSE_MAX: usize = 5;
 const CENSUS_PERIOD: Duration = Duration::from_secs(1);
 
-pub(super) struct Upkeep {
+pub(super) struct Housekeeping {
     /// When each partition that has been visited is to rest.
     stirred: VecDeque<(Instant, PartitionId)>,
     resting: Arc<AtomicUsize>,
@@ -36,12 +36,12 @@ pub(super) struct Upkeep {
     counted: Traffic,
 }
 
-impl Upkeep {
-    pub fn new() -> Result<Upkeep> {
+impl Housekeeping {
+    pub fn new() -> Result<Housekeeping> {
         // Replicas have the same files, and shouldn't all read them at the same time.
         let scrub_at = Instant::now() + SCRUB_PAUSE.mul_f64(1.0 + f64::from(random()?[0]) / 256.0);
         let (stirred, resting, scrubbed, counted) = Default::default();
-        Ok(Upkeep {
+        Ok(Housekeeping {
             stirred,
             resting,
             scrubbed,
@@ -57,23 +57,23 @@ impl Upkeep {
 }
 
 impl<H: Hook> Worker<H> {
-    pub(super) fn upkeep_due(&self) -> Instant {
-        self.upkeep.next_rest().into_iter().fold(self.upkeep.census_at, Instant::min)
+    pub(super) fn housekeeping_due(&self) -> Instant {
+        self.housekeeping.next_rest().into_iter().fold(self.housekeeping.census_at, Instant::min)
     }
 
     pub(super) fn stir(&mut self, id: PartitionId, now: Instant) {
         if self.residents.get_mut(&id).is_some_and(|resident| !std::mem::replace(&mut resident.is_stirred, true)) {
-            self.upkeep.stirred.push_back((now + REST_AFTER, id));
+            self.housekeeping.stirred.push_back((now + REST_AFTER, id));
         }
     }
 
     pub(super) fn keep_up(&mut self) {
         let now = Instant::now();
-        while self.upkeep.next_rest().is_some_and(|due| due <= now) {
+        while self.housekeeping.next_rest().is_some_and(|due| due <= now) {
             self.rest_next();
         }
-        if now >= self.upkeep.census_at {
-            self.upkeep.census_at = now + CENSUS_PERIOD;
+        if now >= self.housekeeping.census_at {
+            self.housekeeping.census_at = now + CENSUS_PERIOD;
             self.count_links();
             self.scrub(now);
             self.launcher.retry_setbacks(now);
@@ -82,11 +82,11 @@ impl<H: Hook> Worker<H> {
     }
 
     fn rest_next(&mut self) {
-        let next = self.upkeep.stirred.pop_front().and_then(|(_, id)| self.residents.get_mut(&id));
+        let next = self.housekeeping.stirred.pop_front().and_then(|(_, id)| self.residents.get_mut(&id));
         let Some(resident) = next else { return };
         resident.is_stirred = false;
         let Some(job) = resident.partition.rest() else { return };
-        let (resting, bell) = (self.upkeep.resting.clone(), resident.partition.mailbox().bell.clone());
+        let (resting, bell) = (self.housekeeping.resting.clone(), resident.partition.mailbox().bell.clone());
         resting.fetch_add(1, Relaxed);
         resident.partition.writes().start(job, move || {
             resting.fetch_sub(1, Relaxed);
@@ -96,7 +96,7 @@ impl<H: Hook> Worker<H> {
 
     /// Has the next partition's next file checked, if it is time. The replica learns of any damage from its store.
     fn scrub(&mut self, now: Instant) {
-        let Upkeep { scrubbed, scrub_at, .. } = &mut self.upkeep;
+        let Housekeeping { scrubbed, scrub_at, .. } = &mut self.housekeeping;
         let next = self.residents.range((Excluded(*scrubbed), Unbounded)).chain(&self.residents).next();
         let Some((&id, resident)) = next.filter(|_| scrub_at.lock().is_some_and(|due| due <= now)) else { return };
         *scrubbed = id;
@@ -119,7 +119,7 @@ impl<H: Hook> Worker<H> {
         let (shared, endpoint) = (&self.launcher.shared, &self.tools.links.endpoint);
         shared.connected.record(self.trunk, endpoint.census(), endpoint.connection_count());
         let (new, totals) = (endpoint.traffic(), &shared.metrics.totals);
-        let old = std::mem::replace(&mut self.upkeep.counted, new);
+        let old = std::mem::replace(&mut self.housekeeping.counted, new);
         for (counter, more) in [
             (&totals.peer_messages_sent, new.frames_sent - old.frames_sent),
             (&totals.peer_messages_received, new.frames_received - old.frames_received),

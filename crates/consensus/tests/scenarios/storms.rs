@@ -1,0 +1,99 @@
+//! One event gives hundreds of partitions upkeep at once, on cores that can't do it all within a timeout.
+
+use std::time::Duration;
+
+use chimera_consensus::Message;
+
+use crate::crowd::{Crowd, GATEWAY, HUB, HUBS_OWN, PARTNER, Tally, VALIDATORS, hubs_set};
+use crate::fakes::Command;
+
+const PARTITIONS: usize = 300;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn crowd() -> Crowd {
+    Crowd::new(PARTITIONS as u64)
+}
+
+/// Runs until every replica of the hub's partitions rests, which must be within so many seconds.
+#[track_caller]
+fn settle(crowd: &mut Crowd, processes: &[usize], seconds: u64) -> Tally {
+    crowd.run(1_000 * seconds);
+    let tally = crowd.take_tally();
+    for &index in processes {
+        assert_eq!(crowd.count(index, |replica| replica.deadline() == Duration::MAX), PARTITIONS, "{index}: {tally:?}");
+    }
+    tally
+}
+
+const EVERYONE: [usize; 6] = [0, 1, 2, 3, HUBS_OWN, GATEWAY];
+
+#[test]
+fn news_for_every_partition_holds_up_no_bystander_and_is_taken_for_no_failure() {
+    let mut crowd = crowd();
+    for news in [Command::News(HUB, 0), Command::NextSet(hubs_set(1))] {
+        let heights = Vec::from_iter(crowd.hubs.clone().into_iter().map(|id| (id, crowd.replica(0, id).decided(HUB))));
+        crowd.spread(&news);
+        let tally = settle(&mut crowd, &EVERYONE, 40);
+        assert!(tally.longest_wait < SECOND && tally.timeout_votes == 0, "{tally:?}");
+        assert!(heights.into_iter().all(|(id, before)| crowd.replica(GATEWAY, id).decided(HUB) > before));
+    }
+    assert_eq!(crowd.count(GATEWAY, |replica| replica.sets().latest(HUB).id.epoch == 1), PARTITIONS);
+}
+
+#[test]
+fn a_booking_takes_its_partition_out_of_the_queue() {
+    let mut crowd = crowd();
+    let last = crowd.hubs[PARTITIONS - 1];
+    crowd.spread(&Command::NextSet(hubs_set(1)));
+    crowd.run(500);
+    assert_eq!(crowd.replica(0, last).sets().latest(HUB).id.epoch, 0);
+    crowd.submit(GATEWAY, last, &Command::Bundle(0));
+    crowd.run(1_500);
+    let gateway = crowd.replica(GATEWAY, last);
+    assert_eq!((gateway.status().oldest_pending, gateway.sets().latest(HUB).id.epoch), (None, 1));
+    assert!(crowd.count(0, |replica| replica.sets().latest(HUB).id.epoch == 1) < PARTITIONS / 2);
+}
+
+#[test]
+fn holds_that_end_everywhere_while_a_ledger_is_dark_and_its_return_hold_up_no_bystander() {
+    let mut crowd = crowd();
+    crowd.kill(HUBS_OWN);
+    crowd.hold_until(crowd.clock().wall_ms + 2_000);
+    let tally = settle(&mut crowd, &[0, 1, 2, 3, GATEWAY], 60);
+    // Each validator votes for the partner's solo round, and seldom has to repeat that.
+    assert!(tally.longest_wait < SECOND && tally.timeout_votes < 2 * 4 * PARTITIONS, "{tally:?}");
+    assert_eq!(crowd.count(0, |replica| !replica.is_joint() && replica.app().due_ms.is_none()), PARTITIONS);
+
+    crowd.start(HUBS_OWN);
+    let tally = settle(&mut crowd, &EVERYONE, 90);
+    assert!(tally.longest_wait < SECOND, "{tally:?}");
+    assert_eq!(crowd.count(GATEWAY, |it| it.is_joint() && it.decided(HUB) == it.decided(PARTNER)), PARTITIONS);
+}
+
+#[test]
+fn after_a_restart_of_all_processes_a_bystander_goes_first() {
+    let mut crowd = crowd();
+    EVERYONE.into_iter().for_each(|index| crowd.kill(index));
+    EVERYONE.into_iter().for_each(|index| crowd.start(index));
+    let tally = settle(&mut crowd, &EVERYONE, 90);
+    assert!(tally.longest_wait < 3 * SECOND, "{tally:?}");
+    assert!(VALIDATORS.map(|index| crowd.count(index, |replica| replica.has_started(HUB))).all(|n| n == PARTITIONS));
+}
+
+#[test]
+fn partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
+    let mut crowd = crowd();
+    // The hub is heard, and yet has no quorum for anything.
+    crowd.losing = |from, _, message| from == HUBS_OWN && matches!(message, Message::Vote(..) | Message::Proposal(_));
+    crowd.spread(&Command::News(HUB, 0));
+    crowd.run(90_000);
+    let tally = crowd.take_tally();
+    assert!(tally.longest_wait < 5 * SECOND, "{tally:?}");
+    // All are stuck by now, and together they take less than one of the six cores.
+    crowd.run(20_000);
+    let tally = crowd.take_tally();
+    assert!(tally.longest_wait < SECOND && tally.cpu < 20 * SECOND, "{tally:?}");
+    crowd.losing = |_, _, _| false;
+    settle(&mut crowd, &EVERYONE, 120);
+    assert_eq!(crowd.count(GATEWAY, |replica| replica.is_joint()), PARTITIONS);
+}
