@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    Ballot, Committee, Evidence, Height, Identity, Kind, LedgerId, Mac, Quorum, Sets, Share, Signers, Statement, Vote,
+    Ballot, Committee, Evidence, Hash, Height, Identity, Kind, LedgerId, Mac, Quorum, Scheme, Sets, Share, Signers,
+    Statement, Vote,
 };
 
 use crate::durations::{
@@ -197,7 +198,7 @@ impl Aggregator {
     /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
     pub fn double_vote(&self, voter: &Identity, vote: &Vote, sets: &Sets) -> Option<Evidence> {
         let this = &vote.statement;
-        let first = Statement { block: chimera_types::Hash::ZERO, ..this.clone() };
+        let first = Statement { block: Hash::ZERO, ..this.clone() };
         let same_place =
             |other: &Statement| (other.kind, &other.ballot, other.height) == (Kind::OneB, &this.ballot, this.height);
         let mut rivals =
@@ -235,7 +236,8 @@ impl Tally {
         self.audited = true;
         self.checked_sum(statement, &self.listed(), sets).or_else(|| {
             self.passed_on = false;
-            for member in self.bad_signers(statement, &self.listed(), sets) {
+            let digest = statement.digest(sets.network(), sets.partition());
+            for member in bad_signers(sets.network().scheme(), &self.committee, &digest, &self.listed()) {
                 faulty.insert(self.committee.members()[member].card.identity);
                 self.shares.remove(&member);
             }
@@ -257,22 +259,29 @@ impl Tally {
     fn checked_sum(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Option<Signed> {
         Signed::check(sets, &self.committee, self.sum(statement, shares, sets)?)
     }
+}
 
-    /// The members with bad shares, by bisection of shares whose sum is bad.
-    fn bad_signers(&self, statement: &Statement, shares: &[(usize, Share)], sets: &Sets) -> Vec<usize> {
-        if shares.len() <= 1 {
-            return shares.iter().map(|&(member, _)| member).collect();
-        }
-        let (left, right) = shares.split_at(shares.len() / 2);
-        let bad = [left, right].into_iter().filter(|half| self.checked_sum(statement, half, sets).is_none());
-        bad.flat_map(|half| self.bad_signers(statement, half, sets)).collect()
+/// The members whose shares aren't their signatures on the digest, by bisection.
+pub(crate) fn bad_signers(
+    scheme: Scheme,
+    committee: &Committee,
+    digest: &Hash,
+    shares: &[(usize, Share)],
+) -> Vec<usize> {
+    let mut signers = Signers::none(committee.members().len());
+    shares.iter().for_each(|&(member, _)| signers.insert(member));
+    let sum = scheme.aggregate(shares.iter().map(|(_, share)| share));
+    if sum.is_some_and(|sum| committee.signed(&signers, digest, &sum)) {
+        return Vec::new();
+    } else if shares.len() <= 1 {
+        return signers.iter().collect();
     }
+    let (left, right) = shares.split_at(shares.len() / 2);
+    [left, right].into_iter().flat_map(|half| bad_signers(scheme, committee, digest, half)).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Hash, Scheme};
-
     use super::*;
     use crate::testing::{A, B, JOINT, NETWORK, joint_ballot, secret};
 

@@ -13,6 +13,11 @@ use crate::placement::on_one_host;
 /// The usual, and the greatest, [`Timing::window`].
 pub const WINDOW: Height = 64;
 
+/// The time between a captain's convoys, which would let shared partitions share their signatures, syncs and messages.
+/// It is off until nodes and the simulator drive the engine, since a replica that has lent its ballot waits for that.
+/// `journal/convoy-engine.md` has what it gains, and what is left to do.
+const BEAT: Option<Duration> = None;
+
 /// A reading of both clocks.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Now {
@@ -91,6 +96,8 @@ pub struct Timing {
     pub room_bytes: u64,
     /// All of the partition's validators in the genesis share one host, and so its cores and its disk.
     pub on_one_host: bool,
+    /// With this, a [`crate::convoy::Convoys`] must attend the replica. It must be set on every replica or on none.
+    pub beat: Option<Duration>,
 }
 
 impl Timing {
@@ -132,6 +139,7 @@ impl Default for Timing {
             list_bytes: 7 << 20,
             room_bytes: 128 << 20,
             on_one_host: false,
+            beat: BEAT,
         }
     }
 }

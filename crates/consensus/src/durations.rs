@@ -14,6 +14,13 @@ pub const BUSY_STEP: Duration = ms(25);
 pub const RELAXED_STEP: Duration = ms(75);
 pub const IDLE_STEP: Duration = ms(250);
 
+// Convoys.
+
+/// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator.
+pub const LATE_FOR: Duration = ms(60_000);
+/// Between a process's questions for the term of an anchor's base chain. Changes come unasked for three times as long.
+pub const REIGN_RENEWAL: Duration = ms(5_000);
+
 // Failure detection.
 
 /// Between a busy leader's heartbeats.

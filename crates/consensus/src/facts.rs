@@ -67,6 +67,20 @@ impl Facts<'_> {
         self.pacemaker.is_current(self.cx, ballot)
     }
 
+    pub fn is_lent(&self) -> bool {
+        let is_in = |term| self.cx.ledgers().iter().all(|&ledger| self.pacemaker.view(ledger) == (term, 0));
+        self.cx.members.lent_term().is_some_and(is_in)
+    }
+
+    pub fn is_captain(&self) -> bool {
+        self.is_lent() && self.pacemaker.leader(self.cx, self.cx.ledgers()[0]) == self.cx.me
+    }
+
+    /// Until when a lent ballot's blocks may wait for a list of tips, and count as decided for this replica's deadlines.
+    pub fn excused_until(&self) -> Option<Duration> {
+        self.offers.excused_until(self.cx.ledgers()[0]).filter(|&until| self.cx.now.monotonic < until && self.is_lent())
+    }
+
     pub fn patience(&self) -> Duration {
         self.detector.patience(self.cx)
     }
@@ -164,7 +178,8 @@ impl Facts<'_> {
         let goal = marks.map(|mark| mark.height).fold(self.offers.tip(ledger), Height::max);
         // Entries are screened against the block executed last. An abandoned one can hide them until the next.
         let hidden = self.executor.latest(ledger) != self.chain.decided(ledger).1 && mempool.carries_early();
-        hidden || self.is_block_overdue(app, &ballot) || self.chain.decided_in(&ballot) < goal
+        let is_open = hidden || self.chain.decided_in(&ballot) < goal;
+        (is_open && self.excused_until().is_none()) || self.is_block_overdue(app, &ballot)
     }
 
     pub fn awaits_progress(&self, app: &dyn Application, mempool: &Mempool, ledger: LedgerId) -> bool {
@@ -187,6 +202,7 @@ impl Facts<'_> {
         let joint = cx.members.ballot_at(ledger, (ballot.term, 0));
         Situation {
             rejoining: !is_ready,
+            is_lent: cx.members.is_lent(&ballot),
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
             stands_by: self.overlay.stands_by(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),
@@ -214,7 +230,7 @@ impl Facts<'_> {
             let ballot = self.ballot(ledger);
             let route = Route {
                 is_current: self.is_current(&ballot),
-                leader_is_down: detector.is_down(cx, &cx.members.leader(&ballot)),
+                leader_is_down: detector.is_down(cx, &cx.members.leader(&ballot)) && !cx.members.is_lent(&ballot),
                 heir: self.pacemaker.heir(cx, detector, ledger),
                 timeout: self.pacemaker.deadline(cx, detector, ledger),
                 lag: self.overlay.lag(cx, &ballot),

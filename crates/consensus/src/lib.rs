@@ -32,6 +32,7 @@
 //! | `reader.rs`, `reads/` | a replica's linearizable reads, and the questions and answers of all of a process's |
 //! | `followers.rs`, `credentials.rs`, `extracts.rs` | the gateways that follow a validator, and what they are sent in place of blocks |
 //! | `schedule.rs`, `durations.rs` | when the next tick is due, and the table of every wait |
+//! | `convoy/` | a process's engine for convoys, which attends its replicas |
 //! | `lookout.rs`, `upkeep.rs` | for a whole process: who is alive, and when each partition may do its upkeep |
 //! | `quota.rs` | bounds on what another ledger can make a replica hold |
 
@@ -39,6 +40,7 @@ mod aggregator;
 mod authenticators;
 mod config;
 mod context;
+pub mod convoy;
 mod credentials;
 mod disclosure;
 mod durations;

@@ -13,7 +13,7 @@ use chimera_types::{Ballot, Handover, Hash, Identity, LedgerId, Quorum, SetId, S
 
 use crate::leaps::Leaps;
 use crate::lines::Lines;
-use crate::outbox::Outbox;
+use crate::outbox::{NOBODY, Outbox};
 use crate::placement::Placement;
 use crate::wal::Survey;
 use crate::{Config, History, Message, Record, SideStatus};
@@ -27,6 +27,13 @@ pub(crate) const HANDOVERS_PER_MESSAGE_MAX: usize = 8;
 const STEPS_PER_MESSAGE_MAX: usize = 64;
 /// A message takes no further handover once it has this size, since an unknown peer's frames must be small.
 const HANDOVER_BYTES_FULL: usize = 128 << 10;
+
+/// Who leads a term's joint ballot in place of its own leader.
+#[derive(Clone, Copy)]
+pub(crate) struct Loan {
+    pub term: u32,
+    pub captain: Identity,
+}
 
 pub(crate) struct Membership {
     me: Identity,
@@ -44,6 +51,7 @@ pub(crate) struct Membership {
     /// For each ledger's latest set alone, and for all of them together.
     placements: BTreeMap<Vec<SetId>, Arc<Placement>>,
     everyone: Arc<Placement>,
+    loan: Option<Loan>,
     /// How many more cards the message in hand can have checked.
     cards_left: Cell<usize>,
 }
@@ -99,6 +107,7 @@ impl Membership {
             validators,
             placements,
             everyone,
+            loan: None,
             cards_left: CARDS_PER_MESSAGE_MAX.into(),
         }
     }
@@ -156,6 +165,8 @@ impl Membership {
             has_served: self.has_served || next.has_served,
             lines: std::mem::take(&mut self.lines),
             leaps: std::mem::take(&mut self.leaps),
+            // The new sets may have another captain.
+            loan: self.loan.map(|loan| Loan { captain: NOBODY, ..loan }),
             ..next
         };
         self.lines.on_new_set(&self.sets, |peer| self.validators.contains(peer));
@@ -211,13 +222,31 @@ impl Membership {
     }
 
     pub fn leader(&self, ballot: &Ballot) -> Identity {
-        self.placement(ballot).leader(ballot.term, ballot.round)
+        let view = (ballot.term, ballot.round);
+        self.captain_at(view).unwrap_or_else(|| self.placement(ballot).leader(ballot.term, ballot.round))
+    }
+
+    fn captain_at(&self, view: (u32, u32)) -> Option<Identity> {
+        self.loan.filter(|loan| view == (loan.term, 0)).map(|loan| loan.captain)
+    }
+
+    pub fn is_lent(&self, ballot: &Ballot) -> bool {
+        self.captain_at((ballot.term, ballot.round)).is_some()
+    }
+
+    /// The term that is lent, or was last.
+    pub fn lent_term(&self) -> Option<u32> {
+        self.loan.map(|loan| loan.term)
+    }
+
+    pub fn set_loan(&mut self, loan: Option<Loan>) {
+        self.loan = loan;
     }
 
     /// The leader of [`Membership::ballot_at`], without making the ballot.
     pub fn leader_at(&self, ledger: LedgerId, (term, round): (u32, u32)) -> Identity {
         let placement = if round == 0 { &self.everyone } else { &self.placements[&[self.sets.latest(ledger).id][..]] };
-        placement.leader(term, round)
+        self.captain_at((term, round)).unwrap_or_else(|| placement.leader(term, round))
     }
 
     /// Who leads the ballot that follows when this one's leader fails.

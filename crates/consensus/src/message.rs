@@ -186,6 +186,11 @@ impl Message {
         }
     }
 
+    /// Whether its sender wants the receiver's latest decision.
+    pub(crate) fn asks_for_decisions(&self) -> bool {
+        matches!(self, Message::AskVerdict { .. } | Message::Follow { dormant: false, .. })
+    }
+
     /// Whether it is part of the ordinary work on blocks, under sets that are the latest. Others take a while to look up,
     /// and enclosed ones far longer.
     pub(crate) fn is_routine(&self, is_latest: impl Fn(&Ballot) -> bool) -> bool {

@@ -7,6 +7,7 @@ use chimera_types::{Ballot, Hash, Height, LedgerId, Statement};
 
 use crate::acceptor::Mark;
 use crate::context::Context;
+use crate::durations::SETTLE_INTERVAL;
 use crate::outbox::Outbox;
 use crate::safety::tree::Tree;
 use crate::{Note, VoteRefusal, WINDOW};
@@ -21,6 +22,8 @@ struct Side {
     inherited: Option<Hash>,
     /// The 1b votes that proposals ask for, lowest first. A joint ballot's are kept with its first ledger.
     waiting: VecDeque<Statement>,
+    /// In a lent ballot: what was committed when the wait for the next verified decision began, and when that is overdue.
+    excuse: Option<(Height, Duration)>,
 }
 
 pub(crate) struct Offers {
@@ -51,6 +54,17 @@ impl Offers {
     pub fn on_heartbeat(&mut self, ledger: LedgerId, tip: Option<Height>) {
         let side = self.side(ledger);
         side.announced = side.announced.max(tip.unwrap_or(0));
+    }
+
+    /// Only a commit renews it, so no captain can.
+    pub fn renew_excuse(&mut self, ledger: LedgerId, committed: Height, now: Duration, patience: Duration) {
+        let (is_open, side) = (self.tip(ledger) > committed, self.side(ledger));
+        let running = side.excuse.filter(|&(since, _)| since >= committed);
+        side.excuse = is_open.then(|| running.unwrap_or((committed, now + SETTLE_INTERVAL + 2 * patience)));
+    }
+
+    pub fn excused_until(&self, ledger: LedgerId) -> Option<Duration> {
+        self.sides[&ledger].excuse.map(|(_, until)| until)
     }
 
     pub fn inherited(&self, ledger: LedgerId) -> Option<Hash> {

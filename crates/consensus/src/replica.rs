@@ -2,8 +2,10 @@
 //! its own, and no other module sees it.
 
 mod archive;
+mod cargo;
 mod damage;
 mod dormancy;
+mod loans;
 mod newcomers;
 mod reading;
 mod recovery;
@@ -19,7 +21,9 @@ use chimera_types::{
     Vote,
 };
 
+pub(crate) use self::cargo::{Need, Offered};
 use self::dormancy::Dormancy;
+use self::loans::Lending;
 use self::shifts::Shifts;
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
@@ -77,6 +81,7 @@ pub struct Replica<A, D> {
     /// A proposal whose execution waits until the driver has had a chance to send it on.
     unfinished: Option<Unfinished>,
     dormancy: Dormancy,
+    lending: Lending,
     shifts: Shifts,
 
     aggregator: Aggregator,
@@ -126,6 +131,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.heed(&from, &message);
         }
         self.schedule.want_tick_if(!is_known || !message.is_light());
+        if is_known && message.asks_for_decisions() {
+            self.prove_decision();
+        }
         self.openings.keep_if_early(&self.cx, from, &message);
         let is_seated = !is_known && self.lobby.keep(from, &message, self.cx.now.monotonic);
         match message {
@@ -207,7 +215,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Ping { sent_us } => self.outbox.send([from], Message::Pong { sent_us }),
             Message::Pong { sent_us } => self.on_pong(from, sent_us),
             Message::Timeouts(votes) => counting!(self).on_timeouts(from, votes),
-            Message::Heartbeat(heartbeat) => receiving!(self).on_heartbeat(from, &heartbeat),
+            Message::Heartbeat(heartbeat) => {
+                self.end_loan_for(from, &heartbeat);
+                receiving!(self).on_heartbeat(from, &heartbeat)
+            }
             Message::Ack { ballot, lack } => leading!(self).on_ack(from, &ballot, lack),
         }
     }
@@ -251,6 +262,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.review_upkeep();
         if self.dormancy.is_queued {
             return self.schedule.on_tick(now.monotonic, None, None);
+        }
+        if facts!(self).excused_until().is_none() || self.reader.is_recent(&self.cx) {
+            self.prove_decision();
         }
         storing!(self).prune();
         storing!(self).review_quota();
@@ -639,6 +653,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             app: Box::new(app),
             unfinished: None,
             dormancy: Dormancy::default(),
+            lending: Lending::default(),
             shifts: Shifts::default(),
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
@@ -670,6 +685,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             cx,
         };
         replaying!(replica).start(survey)?;
+        replica.lend();
         Ok(replica)
     }
 

@@ -177,7 +177,7 @@ impl Committee {
         votes.is_well_formed().then(|| parts.iter().map(sum).collect())?
     }
 
-    fn sum(&self, signers: &Signers, digest: Hash, signature: Aggregate) -> Option<Sum> {
+    pub(crate) fn sum(&self, signers: &Signers, digest: Hash, signature: Aggregate) -> Option<Sum> {
         let count = self.members.len();
         let fits = signers.0.len() == count.div_ceil(8) && signers.iter().all(|seat| seat < count);
         fits.then(|| Sum { seats: signers.iter().collect(), digest, signature })

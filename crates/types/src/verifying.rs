@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::keys::Claim;
-use crate::{Aggregate, Committee, Hash, LedgerId, PartitionId, ProofError, Quorum, Sets, Sum};
+use crate::{Aggregate, Committee, Hash, LedgerId, PartitionId, ProofError, Quorum, Scheme, Sets, Signers, Sum};
 
 impl Committee {
     /// Whether each of the signatures in `votes` is right, whatever they weigh. This costs a pairing, and about half
@@ -15,6 +15,23 @@ impl Committee {
         let claims = |sums: Vec<Sum>| sums.iter().map(|sum| self.claim(sum)).collect::<Option<Vec<_>>>();
         self.sums(votes, domain, partition).and_then(claims).is_some_and(|claims| self.scheme().verify_all(&claims))
     }
+}
+
+/// That exactly these members of a committee have signed a digest.
+pub struct Claimed<'a> {
+    pub committee: &'a Committee,
+    pub digest: Hash,
+    pub signers: &'a Signers,
+    pub signature: Aggregate,
+}
+
+/// Whether each is true. They are checked together, and one by one only if that fails.
+pub fn verify_each(claimed: &[Claimed]) -> Vec<bool> {
+    let mut distinct = Distinct::default();
+    let add = |it: &Claimed<'_>| it.committee.sum(it.signers, it.digest, it.signature);
+    let places = Vec::from_iter(claimed.iter().map(|it| distinct.add(it.committee, &add(it)?)));
+    let is_right = claimed.first().map(|it| distinct.verify(it.committee.scheme())).unwrap_or_default();
+    places.into_iter().map(|place| place.is_some_and(|place| is_right[place])).collect()
 }
 
 /// What [`Sets::verify`] says of each quorum, in order. They may be of any partitions of one network.
@@ -32,8 +49,7 @@ pub fn verify_together<'a>(
         sums.iter().map(|sum| distinct.add(voters, sum)).collect::<Option<Vec<_>>>()
     }));
     let Some(scheme) = quorums.first().map(|(sets, _)| sets.network().scheme()) else { return Vec::new() };
-    let are_all_right = distinct.claims.len() > 1 && scheme.verify_all(&distinct.claims);
-    let is_right = Vec::from_iter(distinct.claims.chunks(1).map(|claim| are_all_right || scheme.verify_all(claim)));
+    let is_right = distinct.verify(scheme);
     let judge = |at: usize| {
         let ((sets, quorum), (_, ledgers)) = (quorums[at], weighed[at].clone()?);
         let is_signed = needs[at].as_ref().is_some_and(|needs| needs.iter().all(|&claim| is_right[claim]));
@@ -50,6 +66,11 @@ struct Distinct<'a> {
 }
 
 impl<'a> Distinct<'a> {
+    fn verify(&self, scheme: Scheme) -> Vec<bool> {
+        let are_all_right = self.claims.len() > 1 && scheme.verify_all(&self.claims);
+        self.claims.chunks(1).map(|claim| are_all_right || scheme.verify_all(claim)).collect()
+    }
+
     /// Returns the claim's place. Two are the same only with the same keys, whatever their sets are called.
     fn add(&mut self, voters: &'a Committee, sum: &Sum) -> Option<usize> {
         let claim = voters.claim(sum)?;

@@ -130,7 +130,9 @@ impl Subscriptions {
             let nearest = || aggregators.filter(is_spare).min_by_key(|peer| cx.round_trip_to(peer));
             let spare = || nearest().or_else(|| placement.members().find(is_spare));
             // A newcomer knows no route, and a neighbour tells it of the first decision a trip before the leader could.
-            let is_new = cx.config.partition.is_opened() && self.heartbeat_at.is_none();
+            // In a lent ballot every validator has each decision.
+            let is_new =
+                (cx.config.partition.is_opened() && self.heartbeat_at.is_none()) || cx.members.is_lent(&ballot);
             let is_usable = |peer: &Identity| is_spare(peer) && !detector.is_suspected(cx, peer);
             let neighbour = || placement.members().filter(is_usable).min_by_key(|peer| cx.round_trip_to(peer));
             let feeder = is_new.then(neighbour).flatten().unwrap_or(feeder);

@@ -79,13 +79,17 @@ impl Mempool {
     /// Offers again what no block holds, since somebody else is about to lead.
     pub fn on_heirs(&mut self, cx: &Context, heirs: Vec<Identity>) {
         if heirs.iter().any(|heir| !self.heirs.contains(heir)) {
-            let offered = self.tracked.values_mut().filter(|item| item.offered_at.is_some());
-            offered.for_each(|item| item.offer_at = cx.now.monotonic);
+            self.offer_again(cx.now.monotonic);
         }
         if self.heirs.is_empty() {
             self.detour = (0, cx.now.monotonic);
         }
         self.heirs = heirs;
+    }
+
+    /// The time that the entries have waited runs on.
+    pub fn offer_again(&mut self, now: Duration) {
+        self.tracked.values_mut().filter(|item| item.offered_at.is_some()).for_each(|item| item.offer_at = now);
     }
 
     /// Starts over with these ledgers' new leaders, whose chains may lack what the last ones' held. Another ledger's

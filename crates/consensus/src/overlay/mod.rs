@@ -27,7 +27,7 @@ pub(crate) use self::standbys::Standbys;
 pub(crate) use self::watch::{Holdings, Progress};
 use self::watch::{Patience, Watch};
 use crate::context::Context;
-use crate::durations::{DIRECT_FEED_MIN, GONE_AFTER, HOLD};
+use crate::durations::{DIRECT_FEED_MIN, GONE_AFTER, HOLD, progress_deadline};
 use crate::outbox::Outbox;
 use crate::peers::FailureDetector;
 use crate::{Heartbeat, Lack, Message, Proposal, Route};
@@ -110,8 +110,12 @@ impl Overlay {
         (!absent.0.is_empty()).then(|| quorate.contains(&ledger) && quorate.len() < ballot.sets.len())
     }
 
-    /// How late this replica may be sent a current ballot's blocks.
+    /// How late this replica may be sent a current ballot's blocks. In a lent one, the anchor has a deadline in which to
+    /// replace its captain.
     pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
+        if cx.members.is_lent(ballot) {
+            return progress_deadline(cx.config.timing.timeout);
+        }
         let placement = cx.members.placement(ballot);
         let is_relayed =
             || placement.region_of(&cx.me).is_some_and(|rank| has_tree(placement, &placement.regions[rank]));

@@ -100,8 +100,8 @@ impl Pacemaker {
         let has_listened = pace.noticed_at.is_some_and(|at| now >= at + detector.margin(cx) / 2);
         let apart = pace.view.1 == 0 && self.paces.values().any(|other| other.view != pace.view);
         [
-            (missed && detector.is_down(cx, &leader), TimeoutReason::LeaderDown),
-            (detector.is_silent(cx, &leader) && has_listened, TimeoutReason::LeaderSilent),
+            (missed && detector.is_down(cx, &leader) && !situation.is_lent, TimeoutReason::LeaderDown),
+            (detector.is_silent(cx, &leader) && has_listened && !situation.is_lent, TimeoutReason::LeaderSilent),
             (
                 pace.busy_since.is_some_and(|since| is_stalled(since.max(pace.history.progressed_at))),
                 TimeoutReason::NoProgress,
@@ -158,6 +158,9 @@ impl Pacemaker {
                 && !cx.members.is_split()
                 && !cx.members.lacks_a_side())
             .then_some(TimeoutReason::SoloWorkDone);
+        }
+        if situation.is_lent {
+            return pace.service.objection().filter(|&reason| reason != TimeoutReason::TenureOver);
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);

@@ -53,6 +53,8 @@ pub(crate) struct Situation {
     /// It is rejoining another of its ledgers, and so could cast no vote in a new term.
     pub partly_rejoining: bool,
     pub stands_by: bool,
+    /// A captain leads. Its anchor replaces it if it is gone, slow or has served its time.
+    pub is_lent: bool,
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,
@@ -211,6 +213,11 @@ impl Pacemaker {
 
     pub fn promised_at(&self, ledger: LedgerId) -> Option<Duration> {
         self.paces[&ledger].promised_at
+    }
+
+    /// Whether the view has yet to decide a block of its own kind. One in which this replica started is taken to have.
+    pub fn owes_block(&self, ledger: LedgerId) -> bool {
+        self.paces[&ledger].owes_block
     }
 
     /// Whether the view has decided a block of its own kind.

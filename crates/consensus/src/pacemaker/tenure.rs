@@ -59,9 +59,9 @@ impl Service {
     /// one snapshot for a reason that others can't see.
     pub fn objection(&self) -> Option<TimeoutReason> {
         [
-            (self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE), TimeoutReason::TenureOver),
             (self.has_left_unsettled, TimeoutReason::VerdictOmitted),
             (self.needless_requests > 2 * REQUESTS_PER_SNAPSHOT, TimeoutReason::NeedlessSnapshots),
+            (self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE), TimeoutReason::TenureOver),
         ]
         .into_iter()
         .find_map(|(holds, reason)| holds.then_some(reason))

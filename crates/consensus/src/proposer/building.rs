@@ -105,14 +105,8 @@ impl Lead {
         let frugal = self.is_frugal(facts, ballot);
         let has_entries = mempool.has_work_for(cx, ballot, frugal);
         let gathering = has_entries.then(|| self.gathers_until(facts, mempool)).flatten();
-        let work = merging
-            || is_padding(facts, ballot, tip.height())
-            || needs_snapshot(facts, ballot, tip)
-            || (has_entries && gathering.is_none())
-            || (!frugal && facts.owes_verdict(ballot, tip, Asker::Leader))
-            || can_settle_snapshot(facts, ballot, tip);
-        let expiry = facts.block_due_ms(app, ballot, Asker::Leader).filter(|_| !frugal);
-        let expiry = expiry.map(|due| cx.now.monotonic + Duration::from_millis(due.saturating_sub(cx.now.wall_ms)));
+        let work = (has_entries && gathering.is_none()) || is_owed(facts, ballot, tip, frugal);
+        let expiry = expiry_at(facts, app, ballot).filter(|_| !frugal);
         self.block_due(cx, facts.detector, work, expiry.into_iter().chain(gathering).min())
     }
 
@@ -155,58 +149,97 @@ impl Lead {
     pub fn build(
         &mut self,
         facts: Facts,
-        (app, mempool): (&mut dyn Application, &mut Mempool),
+        state: (&mut dyn Application, &mut Mempool),
         ballot: &Ballot,
         links: Vec<Link>,
         content: Content,
     ) -> Result<Built, String> {
-        let (cx, tree, (stale, may_be_early)) = (facts.cx, facts.chain.tree(), self.verdict_due(facts.cx));
-        let parents: Vec<&Node> = links.iter().filter_map(|link| tree.get(&link.parent)).collect();
-        let mut draft = Draft {
-            partition: cx.config.partition,
-            height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
-            time_ms: cx.now.wall_ms.max(tree.time_floor_ms(&links)),
-            settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
-            body: Hash::ZERO,
-            links,
-        };
-        let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
-        let after_merge = ballot.is_joint() && parent.draft().is_merge();
-        // Entries wait for the block after, since the merge's child begins the era that they must name.
-        // Nor can any be screened before their side has its set.
-        let bare =
-            content == Content::Nothing || draft.is_merge() || after_merge || !tree.openings_due(&draft).is_empty();
+        let (cx, (wants_verdict, may_settle_early)) = (facts.cx, self.verdict_due(facts.cx));
         // Between hosts a larger block only waits longer at each relay.
         let is_crowded = cx.members.placement(ballot).on_one_host && self.has_promised_more();
         let pause = if is_crowded { cx.now.monotonic.saturating_sub(self.built_at) } else { Duration::ZERO };
-        let (frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
-        let mut picked = match bare || (ballot.is_joint() && facts.quota.must_settle(facts.snapshots.is_pending(cx))) {
-            true => Default::default(),
-            false => mempool.pick((cx, app), ballot, frugal, aim, tree.chain(ledger, &parent.hash)),
-        };
-        if !bare && needs_snapshot(facts, ballot, parent) {
-            picked.add_if_room(Entry::SnapshotRequest);
-        }
-        for id in tree.openings_due(&draft).into_iter().rev() {
-            let opening = Entry::Opening(cx.sets().get(id).ok_or("a side's first set is unknown")?);
-            picked.hashes.insert(0, opening.hash());
-            picked.entries.insert(0, opening);
-        }
-        let early = picked.has_own_business && may_be_early;
-        let is_owed = facts.owes_verdict(ballot, parent, Asker::Leader) || can_settle_snapshot(facts, ballot, parent);
-        let wanted = stale || early || is_owed;
-        draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
-        // Under rules that this program lacks, execution fails and the lead is given up.
-        let rules = Rules::numbered(app.agreed_rules(&draft));
-        draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
-        let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
-        if !picked.entries.is_empty() {
+        let (is_frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
+        let plan = Plan { is_bare: content == Content::Nothing, is_frugal, aim, wants_verdict, may_settle_early };
+        let (built, settles_early) = make_block(facts, state, ballot, links, plan)?;
+        if !built.block.entries.is_empty() {
             self.note_lull(cx, facts.detector);
         }
-        self.on_built(cx, execution.work.iter().map(|served| served.work).sum(), early);
-        let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
-        Ok(Built { block: Arc::new(block), entry_hashes: picked.hashes, execution })
+        self.on_built(cx, built.execution.work.iter().map(|served| served.work).sum(), settles_early);
+        Ok(built)
     }
+}
+
+/// What a leader has chosen for its next block.
+pub(super) struct Plan {
+    pub is_bare: bool,
+    /// It takes only essential entries.
+    pub is_frugal: bool,
+    pub aim: Aim,
+    pub wants_verdict: bool,
+    /// It may record a verdict for the sake of a ledger's own business.
+    pub may_settle_early: bool,
+}
+
+/// Executes a new block on these parents. Also returns whether it was to settle early.
+pub(super) fn make_block(
+    facts: Facts,
+    (app, mempool): (&mut dyn Application, &mut Mempool),
+    ballot: &Ballot,
+    links: Vec<Link>,
+    plan: Plan,
+) -> Result<(Built, bool), String> {
+    let (cx, tree) = (facts.cx, facts.chain.tree());
+    let parents: Vec<&Node> = links.iter().filter_map(|link| tree.get(&link.parent)).collect();
+    let mut draft = Draft {
+        partition: cx.config.partition,
+        height: parents.iter().map(|parent| parent.height() + 1).max().unwrap_or(0),
+        time_ms: cx.now.wall_ms.max(tree.time_floor_ms(&links)),
+        settled: parents.iter().map(|parent| parent.draft().settled).min().unwrap_or(0),
+        body: Hash::ZERO,
+        links,
+    };
+    let (parent, ledger) = (parents[0], ballot.sets[0].ledger);
+    let after_merge = ballot.is_joint() && parent.draft().is_merge();
+    // Entries wait for the block after, since the merge's child begins the era that they must name.
+    // Nor can any be screened before their side has its set.
+    let bare = plan.is_bare || draft.is_merge() || after_merge || !tree.openings_due(&draft).is_empty();
+    let mut picked = match bare || (ballot.is_joint() && facts.quota.must_settle(facts.snapshots.is_pending(cx))) {
+        true => Default::default(),
+        false => mempool.pick((cx, app), ballot, plan.is_frugal, plan.aim, tree.chain(ledger, &parent.hash)),
+    };
+    if !bare && needs_snapshot(facts, ballot, parent) {
+        picked.add_if_room(Entry::SnapshotRequest);
+    }
+    for id in tree.openings_due(&draft).into_iter().rev() {
+        let opening = Entry::Opening(cx.sets().get(id).ok_or("a side's first set is unknown")?);
+        picked.hashes.insert(0, opening.hash());
+        picked.entries.insert(0, opening);
+    }
+    let early = picked.has_own_business && plan.may_settle_early;
+    let is_owed = facts.owes_verdict(ballot, parent, Asker::Leader) || can_settle_snapshot(facts, ballot, parent);
+    let wanted = plan.wants_verdict || early || is_owed;
+    draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
+    // Under rules that this program lacks, execution fails and the lead is given up.
+    let rules = Rules::numbered(app.agreed_rules(&draft));
+    draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
+    let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
+    let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
+    Ok((Built { block: Arc::new(block), entry_hashes: picked.hashes, execution }, early))
+}
+
+/// Whether a block is due on top of `tip` although no entry may call for one.
+pub(super) fn is_owed(facts: Facts, ballot: &Ballot, tip: &Node, is_frugal: bool) -> bool {
+    (ballot.is_joint() && tip.draft().is_merge())
+        || is_padding(facts, ballot, tip.height())
+        || needs_snapshot(facts, ballot, tip)
+        || (!is_frugal && facts.owes_verdict(ballot, tip, Asker::Leader))
+        || can_settle_snapshot(facts, ballot, tip)
+}
+
+/// When a block would change the state by itself.
+pub(super) fn expiry_at(facts: Facts, app: &dyn Application, ballot: &Ballot) -> Option<Duration> {
+    let (due_ms, now) = (facts.block_due_ms(app, ballot, Asker::Leader)?, facts.cx.now);
+    Some(now.monotonic + Duration::from_millis(due_ms.saturating_sub(now.wall_ms)))
 }
 
 /// Whether some restarted validator waits for the chain to grow beyond `height`.

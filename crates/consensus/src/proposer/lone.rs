@@ -47,6 +47,7 @@ impl Lead {
         let fitness = if self.has_served_sparsely(cx) { Fitness::Busy } else { Fitness::Idle };
         self.is_sparse(cx)
             && ballot.is_joint()
+            && cx.config.timing.beat.is_none()
             && !(*more || self.is_new || self.has_promised_more() || self.is_bulky(cx))
             && block.header.results.handovers.is_empty()
             && !self.planner.misses_anybody(detector)

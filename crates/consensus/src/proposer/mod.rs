@@ -2,6 +2,7 @@
 //! handed off.
 
 mod building;
+mod command;
 mod dating;
 mod heartbeats;
 mod lone;
@@ -17,6 +18,8 @@ use std::time::Duration;
 use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, LedgerId, Signers, Statement};
 
 pub(crate) use self::building::{Content, Start, verdict};
+use self::command::Command;
+pub(crate) use self::command::Taking;
 use self::dating::Held;
 pub(crate) use self::dating::Release;
 use self::lone::Announced;
@@ -290,6 +293,7 @@ impl Lead {
 #[derive(Default)]
 pub(crate) struct Proposer {
     leads: BTreeMap<Ballot, Lead>,
+    command: Command,
     /// When heartbeats last went out, and whether they said that this leader was idle.
     beat_at: Duration,
     idle: bool,

@@ -91,7 +91,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && self.has_started(ledger)
                 && !self.expects_block(ledger)
                 && !(self.is_joint() && self.pacemaker.wants_another_view(ledger))
-                && self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0)
+                && (facts.excused_until().is_some()
+                    || self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0))
         };
         cx.has_lookout
             && !self.has_work()
@@ -105,7 +106,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether the leader makes its blocks without heartbeats, and this replica has nothing against it.
     fn has_lone_blocks(&self) -> bool {
         let (cx, first) = (&self.cx, self.cx.ledgers()[0]);
-        cx.config.partition.is_opened()
+        (cx.config.partition.is_opened() || self.is_lent())
             && self.is_joint()
             && self.has_dormant_leader(first)
             && !cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
@@ -113,7 +114,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn has_dormant_leader(&self, ledger: LedgerId) -> bool {
         let (cx, leader) = (&self.cx, self.pacemaker.leader(&self.cx, ledger));
-        if leader == cx.me { self.proposer.is_dormant() } else { self.detector.has_dormant_leader(cx, &leader) }
+        self.is_lent()
+            || if leader == cx.me { self.proposer.is_dormant() } else { self.detector.has_dormant_leader(cx, &leader) }
     }
 
     /// Only the deadline for progress runs then, and that needs few steps.
@@ -148,6 +150,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let is_at_work = |&ledger: &LedgerId| {
             let leader = self.pacemaker.leader(cx, ledger);
             leader == cx.me
+                || self.is_lent()
                 || self.pacemaker.promised_at(ledger).is_some()
                 || self.offers.tip(ledger) > self.decided(ledger).0
                 || !self.detector.has_dormant_leader(cx, &leader)
@@ -168,7 +171,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             [self.block_due_at(Asker::Voter), self.mempool.work_at(self.cx.now.monotonic)].into_iter().flatten().min()
         };
         (self.dormancy.is_dormant && !self.storage.has_chores(self.has_left()) && !repeats_vote())
-            .then(|| due().unwrap_or(Duration::MAX))
+            .then(|| due().into_iter().chain(facts!(self).excused_until()).min().unwrap_or(Duration::MAX))
     }
 
     /// When the state calls for a block, as at a hold's end. A validator must then see to it that its leader makes one.

@@ -44,7 +44,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && mempool::screen(&self.cx, &mut *self.app, &entry) == Err(Rejection::UnknownAuthor)
         {
             self.lobby.keep_entry(Forerunner { from, entry, awaited, came_at: self.cx.now.monotonic });
-        } else if self.is_leader() {
+        } else if self.is_leader() || self.is_captain() {
             submitting!(self).on_submit(from, entry, awaited);
         }
     }
@@ -55,7 +55,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.receive(from, message, now);
         }
         for kept in self.lobby.take_entries(now.monotonic, |transit| mempool::has_come(&*self.app, transit)) {
-            if self.is_leader()
+            if (self.is_leader() || self.is_captain())
                 && let Ok(admission) = mempool::screen(&self.cx, &mut *self.app, &kept.entry)
                 && let Some(author) = admission.author
             {

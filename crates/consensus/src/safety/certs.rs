@@ -2,7 +2,12 @@
 //!
 //! So the polka of rule 3, the partial polka of rule 6 and the decision of rule 10 are all real.
 
-use chimera_types::{Committee, LedgerId, Mac, MacKeys, Quorum, Sets, Statement};
+use std::sync::Arc;
+
+use chimera_types::{
+    Aggregate, Claimed, Committee, Hash, Identity, LedgerId, Mac, MacKeys, Quorum, Sets, Signers, Statement,
+    ValidatorSet, verify_each,
+};
 
 /// Votes whose signature is right. They need not be a quorum.
 #[derive(Clone)]
@@ -39,6 +44,14 @@ impl Verified {
     /// This costs a pairing.
     pub fn check(sets: &Sets, quorum: &Quorum) -> Option<Verified> {
         Some(Verified { ledgers: sets.verify(quorum).ok()?, quorum: quorum.clone() })
+    }
+
+    /// Each of its parts must have been paired already.
+    pub fn of_parts(sets: &Sets, quorum: Quorum, attested: &[&Attested]) -> Option<Verified> {
+        Some(Verified {
+            ledgers: sets.weigh(&quorum).ok().filter(|_| are_attested(sets, &quorum, attested, true))?,
+            quorum,
+        })
     }
 
     /// One that this replica verified before it logged it.
@@ -90,6 +103,11 @@ impl Authenticated {
         expected.eq(macs.iter().copied().map(Some)).then_some(counted)
     }
 
+    /// Each of its parts must have been attested already.
+    pub fn of_parts(sets: &Sets, polka: Quorum, attested: &[&Attested]) -> Option<Authenticated> {
+        Authenticated::counted(sets, polka).filter(|polka| are_attested(sets, &polka.0, attested, false))
+    }
+
     /// Each signer's vote came to this replica over the signer's own connection, in this life or a logged one.
     pub fn counted(sets: &Sets, quorum: Quorum) -> Option<Authenticated> {
         let is_complete = |ledgers: Vec<_>| ledgers.len() == quorum.statement.ballot.sets.len();
@@ -99,6 +117,51 @@ impl Authenticated {
     pub fn quorum(&self) -> &Quorum {
         &self.0
     }
+}
+
+/// That some validators of one set have signed a list. It is found out once, for all the partitions on that list.
+pub(crate) struct Attested {
+    set: Arc<ValidatorSet>,
+    digest: Hash,
+    signers: Signers,
+    /// If that was verified, and not only the signers' codes.
+    signature: Option<Aggregate>,
+}
+
+impl Attested {
+    fn of(claim: &Claimed, signature: Option<Aggregate>) -> Option<Attested> {
+        let [set] = claim.committee.sets() else { return None };
+        Some(Attested { set: set.clone(), digest: claim.digest, signers: claim.signers.clone(), signature })
+    }
+
+    /// `mac` must be the sum of the signers' codes for this validator.
+    pub fn by_codes(claim: Claimed, mac: Mac, mut keys: impl FnMut(&Identity) -> Option<MacKeys>) -> Option<Attested> {
+        let members = claim.committee.members();
+        let add = |sum: Mac, seat: usize| Some(sum ^ keys(&members.get(seat)?.card.identity)?.expect(&claim.digest));
+        Attested::of(&claim, None).filter(|_| claim.signers.iter().try_fold(Mac::default(), add) == Some(mac))
+    }
+
+    pub fn by_pairing(claims: &[Claimed]) -> Vec<Option<Attested>> {
+        let attest =
+            |(claim, is_right): (&Claimed, bool)| Attested::of(claim, Some(claim.signature)).filter(|_| is_right);
+        claims.iter().zip(verify_each(claims)).map(attest).collect()
+    }
+}
+
+/// Whether each part leads from this partition's own statement to a list that these very validators have signed.
+fn are_attested(sets: &Sets, quorum: &Quorum, attested: &[&Attested], needs_signatures: bool) -> bool {
+    let (statement, partition) = (&quorum.statement, sets.partition());
+    let domain = sets.network().domain(partition);
+    !quorum.parts.is_empty()
+        && quorum.enclosed.is_empty()
+        && quorum.parts.iter().all(|part| {
+            let id = statement.ballot.sets.iter().find(|id| id.ledger == part.ledger);
+            let (own, digest) = (id.and_then(|&id| sets.get(id)), part.place.digest(statement, domain, partition));
+            attested.iter().any(|it| {
+                (it.digest, &it.signers, Some(&it.set)) == (digest, &part.signers, own.as_ref())
+                    && (!needs_signatures || it.signature == Some(part.signature))
+            })
+        })
 }
 
 #[cfg(test)]

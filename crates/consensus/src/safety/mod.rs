@@ -7,6 +7,7 @@ pub mod acceptor;
 pub(crate) mod certs;
 pub(crate) mod chain;
 mod durability;
+pub(crate) mod listed;
 pub(crate) mod read_index;
 pub(crate) mod settling;
 pub(crate) mod timeliness;

@@ -43,6 +43,14 @@ impl Cast {
         Cast(statement)
     }
 
+    pub fn is_on_block(&self) -> bool {
+        matches!(self.0.kind, Kind::OneB | Kind::TwoA)
+    }
+
+    pub fn ballot(&self) -> &Ballot {
+        &self.0.ballot
+    }
+
     /// [`Voter::record`] must be logged and synced before the vote leaves. (Rule 4.)
     pub fn into_statement(self) -> Statement {
         self.0
@@ -53,6 +61,8 @@ pub(crate) struct Voter {
     acceptor: Acceptor,
     durability: Durability,
     timeliness: Timeliness,
+    /// The votes of a lent ballot, which may be signed in several lists.
+    kept: Vec<Statement>,
 }
 
 /// Casting votes.
@@ -92,6 +102,20 @@ impl Voter {
     pub fn repeat(&self, ledger: LedgerId, ballot: &Ballot) -> Vec<Cast> {
         let highest = [Kind::OneB, Kind::TwoA].into_iter().filter_map(|kind| self.durability.highest(ledger, kind));
         highest.filter(|vote| vote.ballot == *ballot).cloned().map(Cast).collect()
+    }
+
+    /// Keeps a vote for the lists that may name it, until a later block is `committed`.
+    pub fn keep(&mut self, Cast(vote): Cast, committed: Height) {
+        self.kept.retain(|old| old.ballot == vote.ballot && old.height >= committed && *old != vote);
+        self.kept.push(vote);
+    }
+
+    pub fn kept(&self, vote: &Statement) -> Option<Cast> {
+        self.kept.iter().rev().find(|kept| *kept == vote).cloned().map(Cast)
+    }
+
+    pub fn last_one_b(&self, ledger: LedgerId) -> Option<&Statement> {
+        self.durability.highest(ledger, Kind::OneB)
     }
 
     /// See [`Acceptor::end_epoch`].
@@ -271,7 +295,12 @@ pub(crate) fn is_over_a_third(cx: &Context, votes: &Quorum, ledgers: &[LedgerId]
 /// The record of votes, and how it outlasts a restart.
 impl Voter {
     pub fn from_log(record: Acceptor, ledgers: &[LedgerId]) -> Voter {
-        Voter { durability: Durability::after(&record, ledgers), acceptor: record, timeliness: Timeliness::default() }
+        Voter {
+            durability: Durability::after(&record, ledgers),
+            acceptor: record,
+            timeliness: Timeliness::default(),
+            kept: Vec::new(),
+        }
     }
 
     pub fn record(&self) -> &Acceptor {

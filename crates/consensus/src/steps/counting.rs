@@ -90,7 +90,7 @@ impl<D: Disk> Counting<'_, D> {
         }
     }
 
-    fn believe(&mut self, polka: &Authenticated) {
+    pub fn believe(&mut self, polka: &Authenticated) {
         learner!(self).believe(polka);
         voting!(self).lock_on(&polka.quorum().statement, Record::Authenticated(polka.quorum().clone()));
     }

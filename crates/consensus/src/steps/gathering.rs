@@ -147,6 +147,10 @@ impl Gathering<'_> {
 
     /// Passes a polka or decision of `ledgers` on to subscribers and, from an aggregator, to its region.
     pub fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
+        // A convoy's quorums have their own way.
+        if !quorum.parts.is_empty() {
+            return;
+        }
         let (Facts { cx, chain, overlay, followers, .. }, statement) = (self.facts, &quorum.statement);
         let (node, is_polka) = (chain.tree().get(&statement.block), statement.kind == Kind::OneB);
         let (partial, mut to) = (ledgers.len() < statement.ballot.sets.len(), Vec::new());

@@ -39,7 +39,7 @@ impl<D: Disk> Submitting<'_, D> {
     /// One of the next leaders keeps an entry too. Any validator passes a follower's on, since only that follower may have
     /// lost the leader.
     pub fn on_submit(&mut self, from: Identity, entry: Entry, awaited: Vec<Transit>) {
-        let leads = self.proposer.leads_any();
+        let leads = self.proposer.leads_any() || facts!(self).is_captain();
         if !leads {
             gossiping!(self).prompt(from);
         }

@@ -24,7 +24,7 @@ impl<D: Disk> Views<'_, D> {
     pub fn on_new_ballots(&mut self, ledgers: &[LedgerId]) {
         let mut ballots: Vec<_> = self.cx.ledgers().iter().map(|&ledger| facts!(self).ballot(ledger)).collect();
         let new_leaders = traffic!(self).on_new_ballots(ledgers, &ballots);
-        ballots.retain(|ballot| facts!(self).is_current(ballot));
+        ballots.retain(|ballot| facts!(self).is_current(ballot) && !self.cx.members.is_lent(ballot));
         self.proposer.on_new_ballots(self.cx, self.overlay, ballots.into_iter());
         if !self.cx.mine().is_empty() {
             gossiping!(self).send_status(new_leaders, false);
@@ -32,6 +32,19 @@ impl<D: Disk> Views<'_, D> {
         gossiping!(self).subscribe();
         submitting!(self).on_new_leaders(ledgers);
         self.outbox.emit(Output::Changed);
+        self.schedule.step_at(self.cx.now.monotonic);
+    }
+
+    /// The ballot has been lent, or taken back by its term's leader, which goes on where it was and needs no status.
+    pub fn on_new_leader(&mut self) {
+        let (cx, first) = (&*self.cx, self.cx.ledgers()[0]);
+        let (ballot, leader) = (facts!(self).ballot(first), self.pacemaker.leader(cx, first));
+        self.detector.watch(cx, &[leader], &[leader]);
+        self.proposer.on_new_ballots(cx, self.overlay, (!cx.members.is_lent(&ballot)).then_some(ballot).into_iter());
+        self.mempool.offer_again(cx.now.monotonic);
+        gossiping!(self).subscribe();
+        self.outbox.emit(Output::Changed);
+        self.schedule.want_tick();
         self.schedule.step_at(self.cx.now.monotonic);
     }
 

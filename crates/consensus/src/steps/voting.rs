@@ -180,8 +180,11 @@ impl<D: Disk> Voting<'_, D> {
         }
     }
 
-    /// Signs a vote and sends it to the aggregators, once the log is synced.
+    /// Signs a vote and sends it to the aggregators, once the log is synced. In a lent ballot the engine does that.
     pub fn send(&mut self, vote: Cast) {
+        if vote.is_on_block() && self.cx.members.is_lent(vote.ballot()) {
+            return self.voter.keep(vote, self.chain.committed());
+        }
         let (vote, mut aggregators) = (sign(self.cx, vote), Vec::new());
         for ledger in vote.statement.ballot.ledgers() {
             aggregators.extend(&self.overlay.route(ledger).aggregators);

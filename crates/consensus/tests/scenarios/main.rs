@@ -3,6 +3,7 @@
 mod archives;
 mod catching_up;
 mod cluster;
+mod convoys;
 mod crowd;
 mod disks;
 mod dormancy;

@@ -1,0 +1,298 @@
+//! Convoys: one signature, one sync and one message for the votes of many partitions.
+//!
+//! Each shared partition has an *anchor*, which is its largest member, and lends its ballot to that ledger's *captain*. Every
+//! *beat* the captain sends the blocks of all such partitions together, as a *convoy*. A validator has its replicas cast their
+//! votes by the usual rules, and then signs one *list* of them for each of its sets. A leaf's path into each of its ledgers'
+//! lists makes those lists' sums its polka or decision.
+//!
+//! A process has one engine, which attends its replicas and doesn't own them. It has no clock, thread or socket. Only
+//! `safety/listed.rs` and `safety/certs.rs` bear on safety, and a partition in which anything stalls begins a term of its own.
+//!
+//! A driver gives the engine its [`Signal`]s, calls [`Convoys::attend`] after each turn of a replica, and then
+//! [`Convoys::tick`]. It runs the [`Errands`] after any of these, and before the tick, so that a convoy is passed on first.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `reigns.rs` | who is each anchor's captain, and the reports to a new one |
+//! | `captain.rs`, `regroup.rs` | beats, lists of tips, and new lists for what has missed its quorums |
+//! | `manifest.rs`, `route.rs` | a convoy's lists, each validator's slice of them, and its aggregator |
+//! | `voyage.rs` | a validator's votes on one convoy, and the quorums that it takes from it |
+//! | `summing.rs` | an aggregator's sums |
+//! | `following.rs` | a follower's deliveries |
+
+mod captain;
+mod following;
+mod manifest;
+mod regroup;
+mod reigns;
+mod route;
+mod summing;
+mod voyage;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chimera_types::{Application, Disk, Hash, Identity, Kind, MacKeys, Network, PartitionId, Scheme, Secret, Vote};
+
+use self::captain::Captain;
+use self::manifest::Manifest;
+use self::reigns::Reigns;
+use self::voyage::Voyage;
+pub use self::wire::*;
+use crate::durations::MARGIN_MAX;
+use crate::{Now, Replica};
+
+/// What one captain can make a validator keep, and one voter an aggregator whose slice has yet to come.
+const VOYAGES_PER_CAPTAIN_MAX: usize = 1_024;
+const EARLY_SHARES_MAX: usize = 32;
+
+/// A process's replicas.
+pub trait Fleet {
+    type App: Application;
+    type Disk: Disk;
+
+    /// `None` if the process doesn't run the partition.
+    fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica<Self::App, Self::Disk>) -> T) -> Option<T>;
+}
+
+impl<A: Application, D: Disk> Fleet for BTreeMap<PartitionId, Replica<A, D>> {
+    type App = A;
+    type Disk = D;
+
+    fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica<A, D>) -> T) -> Option<T> {
+        self.get_mut(&id).map(step)
+    }
+}
+
+/// What the driver must do. A signal may be for this process, which then expects it back.
+#[derive(Default)]
+pub struct Errands {
+    pub sends: Vec<(Vec<Identity>, Signal)>,
+    pub signed: Vec<Signed>,
+    /// The replicas that have changed. Each needs a turn, though a tick only if it [wants one](Replica::wants_tick).
+    pub turns: BTreeSet<PartitionId>,
+}
+
+/// Signals that must wait until these partitions' replicas have had their outputs handled and their logs synced, and these
+/// votes are among their last votes.
+pub struct Signed {
+    pub votes: Vec<(PartitionId, Vote)>,
+    pub sends: Vec<(Identity, Signal)>,
+}
+
+impl Errands {
+    fn send(&mut self, to: impl IntoIterator<Item = Identity>, signal: Signal) {
+        let to = Vec::from_iter(to);
+        if !to.is_empty() {
+            self.sends.push((to, signal));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sends.is_empty() && self.signed.is_empty() && self.turns.is_empty()
+    }
+}
+
+/// This validator's MAC keys with each peer.
+struct Keyring {
+    scheme: Scheme,
+    secret: Secret,
+    keys: BTreeMap<Identity, Option<MacKeys>>,
+}
+
+impl Keyring {
+    fn with(&mut self, peer: &Identity) -> Option<MacKeys> {
+        self.keys.entry(*peer).or_insert_with(|| MacKeys::new(self.scheme, &self.secret, peer)).clone()
+    }
+}
+
+/// What all of a process's convoys share.
+struct Own {
+    network: Arc<Network>,
+    secret: Secret,
+    me: Identity,
+    nonce: Hash,
+    beat: Duration,
+    round_trip_max: Duration,
+    keys: Keyring,
+    /// Voters that have sent a bad share over their own connection.
+    faulty: BTreeSet<Identity>,
+}
+
+impl Own {
+    fn scheme(&self) -> Scheme {
+        self.network.scheme()
+    }
+}
+
+/// What each step of the engine works with.
+struct Turn<'a, F> {
+    own: &'a mut Own,
+    fleet: &'a mut F,
+    errands: &'a mut Errands,
+    now: Now,
+}
+
+impl<F: Fleet> Turn<'_, F> {
+    /// Visits a replica, which then needs a turn unless the step has left it as it was and returns `None`.
+    fn change<T>(
+        &mut self,
+        id: PartitionId,
+        step: impl FnOnce(&mut Replica<F::App, F::Disk>) -> Option<T>,
+    ) -> Option<T> {
+        let (result, wants_tick) = self.fleet.visit(id, |replica| (step(replica), replica.wants_tick()))?;
+        self.errands.turns.extend((result.is_some() || wants_tick).then_some(id));
+        result
+    }
+}
+
+pub struct Convoys {
+    own: Own,
+    reigns: Reigns,
+    captain: Captain,
+    voyages: BTreeMap<ConvoyId, Voyage>,
+    /// Those that an input has concerned since the last tick.
+    stirred: BTreeSet<ConvoyId>,
+    /// Those that wait for a partition's replica.
+    awaited: BTreeSet<(PartitionId, ConvoyId)>,
+    early: BTreeMap<Identity, VecDeque<(ConvoyId, Kind, Vec<ListShare>)>>,
+    errands: Errands,
+}
+
+impl Convoys {
+    /// `nonce` is random and secret, and new at every start. `beat` is that of the replicas' [`crate::Timing`].
+    pub fn new(network: Arc<Network>, secret: Secret, nonce: Hash, beat: Duration) -> Convoys {
+        let trips = network.genesis().round_trips_ms.values().flat_map(|trips| trips.values());
+        let round_trip_max =
+            trips.max().map_or(crate::Timing::default().timeout / 4, |&ms| Duration::from_millis(ms.into()));
+        let (me, keys) =
+            (secret.identity(), Keyring { scheme: network.scheme(), secret: secret.clone(), keys: BTreeMap::new() });
+        let own = Own { network, secret, me, nonce, beat, round_trip_max, keys, faulty: BTreeSet::new() };
+        let (reigns, captain, voyages, stirred, awaited, early, errands) = Default::default();
+        Convoys { own, reigns, captain, voyages, stirred, awaited, early, errands }
+    }
+
+    /// Takes a replica's news, and gives it its own. That may call for another turn of it, by [`Replica::wants_tick`].
+    pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Now) {
+        let id = replica.sets().partition();
+        if let Some((ledger, term)) = replica.base_term() {
+            return self.reigns.on_base_chain(ledger, term, now.monotonic, &mut self.errands);
+        }
+        let Some((anchor, are_sets_new)) = replica.anchor_set() else { return };
+        let seat = |is_new: bool| (is_new.then(|| replica.captains()), replica.validators().collect());
+        let anchorage = self.reigns.anchor(id, are_sets_new, anchor, seat);
+        replica.review_loan(now);
+        replica.follow_captain(anchorage.captain(), anchorage.term, now);
+        self.captain.set_due(id, replica.cargo_due(), self.own.beat, now);
+        let first = (id, ConvoyId { captain: Identity([0; _]), number: 0 });
+        self.stirred.extend(self.awaited.range(first..).take_while(|(of, _)| *of == id).map(|&(_, convoy)| convoy));
+    }
+
+    /// The process no longer runs a partition.
+    pub fn forget(&mut self, id: PartitionId) {
+        self.reigns.forget(id);
+    }
+
+    /// Handles a signal from an authenticated peer. Anything wrong with it is ignored.
+    pub fn receive(&mut self, fleet: &mut impl Fleet, from: Identity, signal: Signal, now: Now) {
+        let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
+        let (voyages, stirred) = (&mut self.voyages, &mut self.stirred);
+        match signal {
+            Signal::Slice(slice) => {
+                let Head { id, anchor, patience_ms, .. } = slice.head;
+                let is_welcome = self.reigns.anchorages.get(&anchor).is_some_and(|it| {
+                    let committee = &it.placement.committee;
+                    committee.index_of(&from).is_some() && committee.index_of(&id.captain).is_some()
+                });
+                let of_captain = voyages.range(ConvoyId { number: 0, ..id }..=ConvoyId { number: u64::MAX, ..id });
+                if is_welcome
+                    && u128::from(patience_ms) <= MARGIN_MAX.as_millis()
+                    && !voyages.contains_key(&id)
+                    && of_captain.count() < VOYAGES_PER_CAPTAIN_MAX
+                    && let Some(manifest) = Manifest::check(slice, turn.own.scheme())
+                {
+                    let voyage = voyages.entry(id).or_insert(Voyage::new(manifest, now.monotonic));
+                    voyage.relay(turn);
+                    for (&voter, early) in &mut self.early {
+                        while let Some((_, kind, shares)) =
+                            early.iter().position(|it| it.0 == id).and_then(|at| early.remove(at))
+                        {
+                            voyage.on_shares(turn.own, voter, kind, shares);
+                        }
+                    }
+                    stirred.insert(id);
+                }
+            }
+            Signal::Shares { convoy, kind, shares } if self.reigns.is_voter(&from) => match voyages.get_mut(&convoy) {
+                Some(voyage) => {
+                    stirred.extend(voyage.on_shares(turn.own, from, kind, shares).then_some(convoy));
+                }
+                None => {
+                    let early = self.early.entry(from).or_default();
+                    early.truncate(EARLY_SHARES_MAX - 1);
+                    early.push_front((convoy, kind, shares));
+                }
+            },
+            Signal::Shares { .. } => {}
+            Signal::Sums { convoy, kind, sums } => {
+                voyages.get_mut(&convoy).into_iter().for_each(|voyage| voyage.on_sums(from, kind, &sums));
+                stirred.insert(convoy);
+            }
+            Signal::Spoiled { convoy, kind, set } => {
+                voyages.get_mut(&convoy).into_iter().for_each(|voyage| voyage.on_spoiled(turn, from, kind, set));
+                stirred.insert(convoy);
+            }
+            Signal::Lacks { convoy, kind, lists } => {
+                if let Some(voyage) = voyages.get(&convoy) {
+                    self.captain.on_lacks(convoy, from, kind, lists, voyage);
+                }
+            }
+            Signal::Delivery { convoy, parcels } => following::on_delivery(turn, from, convoy, parcels),
+            Signal::AskReign(partition) => self.reigns.on_question(turn, from, partition),
+            Signal::Reign { ledger, term } => self.reigns.on_reign(from, ledger, term),
+            Signal::AskReport(anchor) => self.reigns.report(turn, anchor, Some(from)),
+            Signal::Report { anchor, term, votes } => self.reigns.on_report(from, anchor, term, votes),
+        }
+    }
+
+    /// The connection to `peer` broke, or could not be made.
+    pub fn peer_down(&mut self, peer: Identity) {
+        if self.reigns.is_voter(&peer) {
+            self.captain.on_broken(peer);
+        }
+    }
+
+    /// When the next tick is due, on the monotonic clock, if no input comes first.
+    pub fn deadline(&self) -> Duration {
+        let voyages = self.voyages.values().filter_map(|voyage| voyage.deadline);
+        let stirred = (!self.stirred.is_empty()).then_some(Duration::ZERO);
+        voyages.chain(stirred).chain(self.captain.deadline(&self.voyages)).fold(self.reigns.deadline(), Duration::min)
+    }
+
+    /// Does whatever the inputs since the last tick, or the time, call for.
+    pub fn tick(&mut self, fleet: &mut impl Fleet, now: Now) {
+        let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
+        self.reigns.tick(turn);
+        for manifest in self.captain.tick(turn, &mut self.reigns, &self.voyages) {
+            self.stirred.insert(manifest.head.id);
+            self.voyages.insert(manifest.head.id, Voyage::new(manifest, now.monotonic));
+        }
+        let is_due = |voyage: &Voyage| voyage.deadline.is_some_and(|at| now.monotonic >= at);
+        self.stirred.extend(self.voyages.iter().filter(|(_, voyage)| is_due(voyage)).map(|(id, _)| id));
+        let stirred = std::mem::take(&mut self.stirred);
+        self.awaited.retain(|(_, id)| !stirred.contains(id) && self.voyages.contains_key(id));
+        for id in stirred {
+            let Some(voyage) = self.voyages.get_mut(&id) else { continue };
+            voyage.advance(turn);
+            self.captain.on_votes(voyage, now.monotonic);
+            self.awaited.extend(voyage.awaited().map(|partition| (partition, id)));
+        }
+        self.voyages.retain(|_, voyage| now.monotonic < voyage.ends_at());
+    }
+
+    pub fn errands(&mut self) -> Errands {
+        std::mem::take(&mut self.errands)
+    }
+}

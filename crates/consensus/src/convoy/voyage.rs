@@ -1,0 +1,300 @@
+//! One convoy at one validator: its blocks go to the replicas, their casts come back as signed lists, and each leaf whose
+//! lists all have sums gets its polka or decision.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chimera_types::{Claimed, Hash, Identity, Kind, Mac, PartitionId, SetId, Signers, Vote};
+
+use super::manifest::Manifest;
+use super::route::Route;
+use super::summing::Summing;
+use super::wire::{ListShare, Parcel, Signal, Sum};
+use super::{Fleet, Own, Signed, Turn};
+use crate::placement::Placement;
+use crate::replica::Need;
+use crate::safety::certs::Attested;
+use crate::safety::listed::{Listed, sign_list};
+
+/// A sum, and what this validator has found of it.
+struct Heard {
+    from: Identity,
+    sum: Sum,
+    mac: Option<Mac>,
+    attested: Option<Attested>,
+    is_paired: bool,
+}
+
+/// One kind of vote.
+struct Round {
+    kind: Kind,
+    /// For each leaf: this validator's vote, and whether its replica has had the quorum.
+    casts: Vec<Option<Listed>>,
+    is_handed: Vec<bool>,
+    signed: BTreeSet<SetId>,
+    sums: BTreeMap<SetId, Heard>,
+    /// When the captain is told of any lacks, and when an aggregator no longer waits for all sums.
+    report_at: Option<Duration>,
+    overdue_at: Duration,
+}
+
+pub(super) struct Voyage {
+    pub manifest: Manifest,
+    pub arrived_at: Duration,
+    pub summing: Option<Summing>,
+    /// The shares that came before this aggregator could count them.
+    early: BTreeMap<(Identity, Kind), Vec<ListShare>>,
+    is_loaded: Vec<bool>,
+    rounds: Vec<Round>,
+    /// When it must be advanced although nothing has come.
+    pub deadline: Option<Duration>,
+}
+
+impl Voyage {
+    pub fn new(manifest: Manifest, now: Duration) -> Voyage {
+        let (leaves, patience) = (manifest.cargo.len(), Duration::from_millis(manifest.head.patience_ms.into()));
+        let kinds = [Kind::OneB, Kind::TwoA].into_iter().filter(|&kind| kind >= manifest.head.first_vote);
+        // A first vote needs no other, but perhaps a block from a neighbour.
+        let quarters = [(1, 3), (6, 6)].map(|(report, overdue)| (patience * report / 4, patience * overdue / 4));
+        let round = |(kind, (report, overdue))| Round {
+            kind,
+            casts: (0..leaves).map(|_| None).collect(),
+            is_handed: vec![false; leaves],
+            signed: BTreeSet::new(),
+            sums: BTreeMap::new(),
+            report_at: Some(now + report),
+            overdue_at: now + overdue,
+        };
+        Voyage {
+            rounds: kinds.zip(quarters).map(round).collect(),
+            is_loaded: vec![manifest.head.first_vote == Kind::TwoA; leaves],
+            manifest,
+            arrived_at: now,
+            summing: None,
+            early: BTreeMap::new(),
+            deadline: Some(now),
+        }
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.manifest.head.patience_ms.into())
+    }
+
+    pub fn ends_at(&self) -> Duration {
+        self.arrived_at + 3 * self.patience()
+    }
+
+    fn next_deadline(&self, now: Duration) -> Option<Duration> {
+        let is_open = |round: &&Round| round.is_handed.contains(&false) || round.casts.iter().any(Option::is_none);
+        let times = self.rounds.iter().filter(is_open).flat_map(|round| [round.report_at, Some(round.overdue_at)]);
+        times.flatten().filter(|&at| at > now).min()
+    }
+
+    /// The partitions whose replicas may yet take a block or a polka, or cast a vote, in turns of their own.
+    pub fn awaited(&self) -> impl Iterator<Item = PartitionId> {
+        let has_polka = |leaf: usize| self.manifest.head.first_vote == Kind::TwoA || self.has_sums(0, leaf);
+        let lacks = move |&leaf: &usize| {
+            self.rounds.iter().any(|round| round.casts[leaf].is_none() && (round.kind == Kind::OneB || has_polka(leaf)))
+        };
+        (0..self.manifest.cargo.len()).filter(lacks).map(|leaf| self.manifest.cargo[leaf].partition)
+    }
+
+    fn has_sums(&self, round: usize, leaf: usize) -> bool {
+        self.manifest.cargo[leaf].ballot.sets.iter().all(|set| self.rounds[round].sums.contains_key(set))
+    }
+
+    /// Learns the sets' validators, and passes the convoy on if this is an aggregator. It waits a moment for a partition that
+    /// is just opening.
+    pub fn relay(&mut self, turn: &mut Turn<impl Fleet>) {
+        let Manifest { head, cargo, lists } = &mut self.manifest;
+        for (&set, list) in lists.iter_mut().filter(|(_, list)| list.roster.is_none()) {
+            let roster = |&leaf: &usize| turn.fleet.visit(cargo[leaf].partition, |replica| replica.roster(set))?;
+            list.roster = list.leaves.iter().find_map(roster);
+        }
+        let has_waited = self.rounds[0].report_at.is_none_or(|at| turn.now.monotonic >= at);
+        if self.summing.is_none()
+            && let Some(place) = head.aggregators.iter().position(|aggregator| *aggregator == turn.own.me)
+            && lists.values().all(|list| list.is_whole() && (has_waited || list.roster.is_some()))
+            && let Some(route) = Route::of(&self.manifest, &turn.own.network)
+        {
+            let summing = self.summing.insert(Summing::begin(&self.manifest, &route, place, turn.errands));
+            for ((from, kind), shares) in std::mem::take(&mut self.early) {
+                summing.count(turn.own, from, kind, shares);
+            }
+        }
+    }
+
+    /// Returns whether they have completed a sum.
+    pub fn on_shares(&mut self, own: &Own, from: Identity, kind: Kind, shares: Vec<ListShare>) -> bool {
+        let Some(summing) = &mut self.summing else {
+            self.early.extend(self.manifest.head.aggregators.contains(&own.me).then_some(((from, kind), shares)));
+            return false;
+        };
+        summing.count(own, from, kind, shares)
+    }
+
+    /// A later sum replaces one that was spoiled.
+    pub fn on_sums(&mut self, from: Identity, kind: Kind, sums: &[(Sum, Option<Mac>)]) {
+        let is_aggregator = self.manifest.head.aggregators.contains(&from);
+        let Some(round) = self.rounds.iter_mut().find(|round| round.kind == kind && is_aggregator) else { return };
+        for (sum, mac) in sums.iter().cloned() {
+            let Some(list) = self.manifest.lists.get(&sum.set) else { continue };
+            if round.sums.get(&sum.set).is_none_or(|old| old.from == from && old.is_paired && old.attested.is_none()) {
+                list.leaves.iter().for_each(|&leaf| round.is_handed[leaf] = false);
+                round.sums.insert(sum.set, Heard { from, sum, mac, attested: None, is_paired: false });
+            }
+        }
+    }
+
+    /// An aggregator audits the sum. Any other validator has passed it on to a follower, and checks it now.
+    pub fn on_spoiled(&mut self, turn: &mut Turn<impl Fleet>, from: Identity, kind: Kind, set: SetId) {
+        let Some(list) = self.manifest.lists.get(&set) else { return };
+        let knows = |&leaf: &usize| turn.fleet.visit(self.manifest.cargo[leaf].partition, |it| it.knows(&from));
+        if !list.leaves.iter().filter_map(knows).any(|knows| knows) {
+            return;
+        }
+        if let Some(summing) = &mut self.summing {
+            summing.audit(turn.own, kind, set, list.digest(kind));
+        }
+        if let Some(round) = self.rounds.iter().position(|round| round.kind == kind) {
+            self.pair(turn, round, [set].into());
+        }
+    }
+
+    /// Does all that has become possible.
+    pub fn advance(&mut self, turn: &mut Turn<impl Fleet>) {
+        self.relay(turn);
+        if let Some(summing) = &mut self.summing {
+            self.rounds
+                .iter()
+                .for_each(|it| summing.pass_on(it.kind, turn.now.monotonic >= it.overdue_at, turn.errands));
+        }
+        let (captain, now) = (self.manifest.head.id.captain, turn.now);
+        for (cargo, is_loaded) in self.manifest.cargo.iter().zip(&mut self.is_loaded).filter(|(_, is)| !**is) {
+            *is_loaded =
+                turn.change(cargo.partition, |replica| replica.take_cargo(captain, cargo, now).then_some(())).is_some();
+        }
+        for round in 0..self.rounds.len() {
+            self.sign(turn, round);
+            self.hand_over(turn, round);
+        }
+        self.deadline = self.next_deadline(now.monotonic);
+    }
+
+    /// Signs each of this validator's lists whose leaves it has all cast, and reports the others once they are overdue.
+    fn sign(&mut self, turn: &mut Turn<impl Fleet>, round: usize) {
+        let (manifest, Round { kind, casts, signed, report_at, .. }) = (&self.manifest, &mut self.rounds[round]);
+        let (convoy, kind) = (manifest.head.id, *kind);
+        for (cargo, cast) in manifest.cargo.iter().zip(&mut *casts).filter(|(_, cast)| cast.is_none()) {
+            *cast = turn.fleet.visit(cargo.partition, |replica| replica.cast_on(cargo, kind)).flatten();
+        }
+        let Some(route) = Route::of(manifest, &turn.own.network) else { return };
+        let (mut shares, mut votes, mut lacks) =
+            (vec![Vec::new(); manifest.head.aggregators.len()], BTreeMap::new(), Vec::new());
+        for (&set, list) in manifest.lists.iter().filter(|(_, list)| list.is_whole()) {
+            if signed.contains(&set)
+                || list.roster.as_ref().is_none_or(|it| it.committee.index_of(&turn.own.me).is_none())
+            {
+                continue;
+            }
+            let leaves = list.leaves.iter().map(|&leaf| Some((casts[leaf].as_ref()?, manifest.cargo[leaf].salt)));
+            let Some(leaves) = leaves.collect::<Option<Vec<_>>>() else {
+                let mut uncast = Signers::none(list.leaves.len());
+                (0..list.leaves.len()).filter(|&at| casts[list.leaves[at]].is_none()).for_each(|at| uncast.insert(at));
+                lacks.push((set, uncast));
+                continue;
+            };
+            let (digest, share) = sign_list(turn.own.scheme(), &turn.own.secret, &leaves);
+            signed.insert(set);
+            for (&leaf, place) in list.leaves.iter().zip(&list.places) {
+                let vote = || Vote::listed(manifest.cargo[leaf].statement(kind), share, place.clone());
+                votes.entry(manifest.cargo[leaf].partition).or_insert_with(vote);
+            }
+            let audiences = if kind == Kind::OneB { route.audiences(set) } else { Vec::new() };
+            for (place, shares) in shares.iter_mut().enumerate() {
+                let mac = |peer| turn.own.keys.with(peer).map_or(Mac::default(), |keys| keys.make(&digest));
+                shares.push(ListShare {
+                    set,
+                    share,
+                    macs: audiences.get(place).into_iter().flatten().map(mac).collect(),
+                });
+            }
+        }
+        if !votes.is_empty() {
+            let signals = shares.into_iter().map(|shares| Signal::Shares { convoy, kind, shares });
+            let sends = manifest.head.aggregators.iter().copied().zip(signals).collect();
+            turn.errands.signed.push(Signed { votes: votes.into_iter().collect(), sends });
+        }
+        if report_at.take_if(|at| turn.now.monotonic >= *at).is_some() && !lacks.is_empty() {
+            turn.errands.send([convoy.captain], Signal::Lacks { convoy, kind, lists: lacks });
+        }
+    }
+
+    /// Gives each replica its quorum, checked as far as that one needs. Followers get the decisions unchecked.
+    fn hand_over(&mut self, turn: &mut Turn<impl Fleet>, round: usize) {
+        let (kind, is_tips) = (self.rounds[round].kind, self.manifest.head.first_vote == Kind::TwoA);
+        let (mut ready, mut unproven) = (Vec::new(), BTreeSet::new());
+        for leaf in (0..self.manifest.cargo.len()).filter(|&leaf| !self.rounds[round].is_handed[leaf]) {
+            let cargo = &self.manifest.cargo[leaf];
+            let need = || turn.fleet.visit(cargo.partition, |replica| replica.need_for(cargo, kind));
+            let need = self.has_sums(round, leaf).then(need).flatten();
+            ready.extend(need.filter(|need| *need != Need::Block).map(|need| (leaf, need)));
+        }
+        for &(leaf, need) in &ready {
+            let sets = self.manifest.cargo[leaf].ballot.sets.clone();
+            if need == Need::Pairing
+                || (need == Need::Codes && !sets.iter().all(|&set| self.believe(turn.own, round, set)))
+            {
+                unproven.extend(sets);
+            }
+        }
+        self.pair(turn, round, unproven);
+        let (Round { sums, is_handed, .. }, now) = (&mut self.rounds[round], turn.now);
+        let mut deliveries = BTreeMap::<_, Vec<Parcel>>::new();
+        for (leaf, need) in ready {
+            let cargo = &self.manifest.cargo[leaf];
+            let Some(quorum) = self.manifest.quorum(leaf, kind, |set| sums.get(&set).map(|it| &it.sum)) else {
+                continue;
+            };
+            let attested = Vec::from_iter(cargo.ballot.sets.iter().filter_map(|set| sums[set].attested.as_ref()));
+            is_handed[leaf] = true;
+            turn.change(cargo.partition, |replica| {
+                let parcels = (kind == Kind::TwoA && !is_tips).then(|| replica.parcels(&quorum));
+                parcels.into_iter().flatten().for_each(|(to, parcel)| deliveries.entry(to).or_default().push(parcel));
+                replica.take_quorum(sums[&cargo.ballot.sets[0]].from, quorum, need, &attested, now).then_some(())
+            });
+        }
+        for (follower, parcels) in deliveries {
+            turn.errands.send([follower], Signal::Delivery { convoy: self.manifest.head.id, parcels });
+        }
+    }
+
+    /// Whether a sum's signers are known to have voted.
+    fn believe(&mut self, own: &mut Own, round: usize, set: SetId) -> bool {
+        let (Round { kind, sums, .. }, list) = (&mut self.rounds[round], &self.manifest.lists[&set]);
+        let (Some(heard), Some(roster)) = (sums.get_mut(&set), &list.roster) else { return false };
+        if let Some(mac) = heard.mac.take() {
+            let claimed = claim(roster, list.digest(*kind), &heard.sum);
+            heard.attested = heard.attested.take().or(Attested::by_codes(claimed, mac, |peer| own.keys.with(peer)));
+        }
+        heard.attested.is_some()
+    }
+
+    /// Verifies these lists' sums together, each at most once.
+    fn pair(&mut self, turn: &mut Turn<impl Fleet>, round: usize, sets: BTreeSet<SetId>) {
+        let (Round { kind, sums, .. }, Manifest { head, lists, .. }) = (&mut self.rounds[round], &self.manifest);
+        let open = sums.iter_mut().filter(|(set, heard)| sets.contains(set) && !heard.is_paired);
+        let mut open = Vec::from_iter(open.filter_map(|(set, heard)| Some((lists[set].roster.as_ref()?, heard))));
+        let claims = open.iter().map(|(roster, heard)| claim(roster, lists[&heard.sum.set].digest(*kind), &heard.sum));
+        let verdicts = Attested::by_pairing(&Vec::from_iter(claims));
+        for ((_, heard), attested) in open.iter_mut().zip(verdicts) {
+            (heard.attested, heard.is_paired, heard.mac) = (attested, true, None);
+            let spoiled = Signal::Spoiled { convoy: head.id, kind: *kind, set: heard.sum.set };
+            turn.errands.send(heard.attested.is_none().then_some(heard.from), spoiled);
+        }
+    }
+}
+
+fn claim<'a>(roster: &'a Placement, digest: Hash, sum: &'a Sum) -> Claimed<'a> {
+    Claimed { committee: &roster.committee, digest, signers: &sum.signers, signature: sum.signature }
+}

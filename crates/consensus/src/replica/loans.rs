@@ -1,0 +1,150 @@
+//! When a shared partition's ballot is *lent*: its anchor's captain then stands in for the term's own leader, and blocks come
+//! in convoys.
+//!
+//! A term's leader lends by ending its heartbeats once its blocks are committed, and takes the ballot back by beginning
+//! them. Safety never rested on who leads, so a new captain needs no new ballot. To the replica a captain looks like a
+//! dormant leader, except that its silence is no reason for another term. `models/convoy_leaders.py` checks these rules.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use chimera_types::{Application, Disk, Identity, LedgerId, Quorum, SetId, Statement};
+
+use super::Replica;
+use crate::facts::facts;
+use crate::membership::Loan;
+use crate::outbox::NOBODY;
+use crate::placement::Placement;
+use crate::steps::deciding::deciding;
+use crate::steps::views::views;
+use crate::{Heartbeat, Now, Route};
+
+/// What a replica keeps for the convoy engine.
+#[derive(Default)]
+pub(super) struct Lending {
+    /// The sets of which the engine was last told, and the term of the anchor's base chain that it last named.
+    sets: Vec<SetId>,
+    reign: u32,
+    /// The highest decision that came in a convoy and wasn't verified, and who sent it.
+    pub unchecked: Option<(Identity, Quorum)>,
+}
+
+impl<A: Application, D: Disk> Replica<A, D> {
+    /// The ledger and its term, if this is a base chain.
+    pub(crate) fn base_term(&self) -> Option<(LedgerId, u32)> {
+        let &[ledger] = self.cx.ledgers() else { return None };
+        Some((ledger, self.pacemaker.view(ledger).0))
+    }
+
+    /// The member whose set in the genesis or its charter is the largest, and among equals the first.
+    fn anchor_ledger(&self) -> LedgerId {
+        let size = |ledger: &LedgerId| Reverse(self.cx.config.network.ledger(*ledger).set.validators.len());
+        self.cx.ledgers().iter().copied().min_by_key(size).expect("a partition has a ledger")
+    }
+
+    /// The anchor's latest set, once every side has begun, and whether any set has changed since the last call.
+    pub(crate) fn anchor_set(&mut self) -> Option<(SetId, bool)> {
+        (self.cx.config.timing.beat.is_some() && !self.cx.members.lacks_a_side()).then_some(())?;
+        let latest = self.cx.ledgers().iter().map(|&ledger| self.cx.sets().latest(ledger).id);
+        let are_new = !latest.eq(self.lending.sets.iter().copied());
+        if are_new {
+            self.lending.sets = self.cx.sets().latest_ids();
+        }
+        Some((self.cx.sets().latest(self.anchor_ledger()).id, are_new))
+    }
+
+    /// That set, in the order in which it would lead its base chain.
+    pub(crate) fn captains(&self) -> Arc<Placement> {
+        let (network, ledger) = (&self.cx.config.network, self.anchor_ledger());
+        let (base, own) =
+            (network.base_chain(ledger), self.cx.members.placement_of(&[self.cx.sets().latest(ledger).id]));
+        let committee = own.expect("each latest set has a placement").committee.clone();
+        Arc::new(Placement::new(&network.as_of(base), base, committee))
+    }
+
+    pub(crate) fn roster(&self, set: SetId) -> Option<Arc<Placement>> {
+        self.cx.members.placement_of(&[set]).filter(|_| !set.is_unknown()).cloned()
+    }
+
+    pub(crate) fn validators(&self) -> impl Iterator<Item = Identity> {
+        self.cx.members.everyone().members()
+    }
+
+    /// Whether blocks come in convoys.
+    pub fn is_lent(&self) -> bool {
+        facts!(self).is_lent()
+    }
+
+    /// The ballot in which a replica starts is lent, unless its leader's heartbeats come.
+    pub(super) fn lend(&mut self) {
+        if self.cx.config.timing.beat.is_some() && self.cx.ledgers().len() > 1 && self.is_joint() {
+            self.set_loan(Some(Loan { term: self.pacemaker.view(self.cx.ledgers()[0]).0, captain: NOBODY }));
+        }
+    }
+
+    fn set_loan(&mut self, loan: Option<Loan>) {
+        self.cx.members.set_loan(loan);
+        views!(self).on_new_leader();
+    }
+
+    /// Lends a ballot whose leader has had a block committed, and has ended its heartbeats.
+    pub(crate) fn review_loan(&mut self, now: Now) {
+        let (cx, first) = (&self.cx, self.cx.ledgers()[0]);
+        let leader = self.pacemaker.leader(cx, first);
+        if self.is_lent() {
+            self.offers.renew_excuse(first, self.chain.committed(), now.monotonic, self.detector.patience(cx));
+        } else if self.is_joint()
+            && !self.pacemaker.owes_block(first)
+            && match leader == cx.me {
+                true => self.proposer.is_dormant(),
+                false => self.detector.has_dormant_leader(cx, &leader) || self.detector.is_silent(cx, &leader),
+            }
+        {
+            self.lend();
+        }
+    }
+
+    pub(super) fn end_loan_for(&mut self, from: Identity, Heartbeat { ballot, dormant, .. }: &Heartbeat) {
+        let is_own_leader = || self.cx.members.placement(ballot).leader(ballot.term, 0) == from;
+        if self.is_lent() && !dormant && facts!(self).is_current(ballot) && is_own_leader() {
+            self.set_loan(None);
+        }
+    }
+
+    /// Names the anchor's captain, and returns whether that is news. It restarts no deadline, since the anchor alone says so.
+    pub(crate) fn follow_captain(&mut self, captain: Identity, reign: u32, now: Now) -> bool {
+        let first = self.cx.ledgers()[0];
+        if !self.is_lent() || (self.pacemaker.leader(&self.cx, first), self.lending.reign) == (captain, reign) {
+            return false;
+        }
+        self.set_clock(now);
+        let ballot = facts!(self).ballot(first);
+        self.cx.members.set_loan(Some(Loan { term: ballot.term, captain }));
+        self.lending.reign = reign;
+        self.proposer.end_command();
+        self.detector.watch(&self.cx, &[captain], &[captain]);
+        self.detector.on_last_heartbeat(&captain);
+        // Snapshots' and timeout votes still go by the partition's own route.
+        let route = Route { aggregators: vec![captain], ..Route::default() };
+        self.overlay.adopt(&self.cx, &mut self.outbox, &ballot, &route, 0);
+        if !self.mempool.is_empty() {
+            self.mempool.offer_again(now.monotonic);
+            self.schedule.want_tick();
+            self.schedule.step_at(now.monotonic);
+        }
+        true
+    }
+
+    /// This validator's last 1b in a lent ballot, unless it has verified that block's decision.
+    pub(crate) fn undecided_vote(&self) -> Option<Statement> {
+        let (ledger, _) = self.cx.mine().split_first().filter(|_| self.is_lent())?;
+        self.voter.last_one_b(*ledger).filter(|vote| vote.height > self.chain.committed()).cloned()
+    }
+
+    /// Verifies the last decision that came in a convoy, since a read, a peer or a stall needs it.
+    pub(super) fn prove_decision(&mut self) {
+        if let Some((from, decision)) = self.lending.unchecked.take() {
+            deciding!(self).on_quorum(from, decision);
+        }
+    }
+}
