@@ -1,12 +1,13 @@
 //! The convoy engine, with real replicas. Four trips between regions take 160 ms.
 
 mod sea;
+mod storms;
 
 use std::collections::BTreeSet;
 
 use chimera_consensus::convoy::Signal;
 use chimera_consensus::{Message, Standing};
-use chimera_types::{Kind, Mac, PartitionId};
+use chimera_types::{Mac, PartitionId};
 use sea::*;
 
 use crate::cluster::set;
@@ -157,14 +158,13 @@ fn a_voter_whose_shares_and_codes_are_false_spoils_no_certificate() {
     assert!(longest < 600 && sea.traffic.contains_key("spoiled") && sea.timed_out().is_empty(), "{longest}");
 }
 
-/// Each ledger has at most one validator to spare, and the aggregators lie for the others.
+/// A ledger never gets the block, and every aggregator claims that it has voted.
 #[test]
 fn no_validator_locks_on_a_polka_whose_signers_did_not_vote() {
     let mut sea = Sea::new(Some(BEAT));
     let (id, mut before) = (partition(&[0, 5]), None);
-    sea.meddler = Some(Box::new(move |from, _, packet| match packet {
-        Packet::Signal(Signal::Shares { kind: Kind::OneB, .. }) => !LEDGERS[5].contains(&from),
-        Packet::Signal(Signal::Shares { .. }) => panic!("{from} has cast a 2a"),
+    sea.meddler = Some(Box::new(move |_, to, packet| match packet {
+        Packet::Signal(Signal::Slice(_)) => !LEDGERS[5].contains(&to),
         Packet::Signal(Signal::Sums { sums, .. }) => {
             let (mut sum, mac) = before.get_or_insert(sums[0].clone()).clone();
             (sum.set.ledger, sum.signers.0) = (5, vec![0b1111]);

@@ -22,6 +22,8 @@ pub const LEDGERS: [&[usize]; 6] = [
     &[17, 18, 19, 20],
     &[21, 22, 23, 24],
 ];
+/// A second process with some validator's key, if the sea has one. Its clock is ahead, so its blocks are rivals.
+pub const TWIN: usize = 25;
 pub const GATEWAY: usize = 26;
 /// One way, between two regions and within one.
 const FAR: Duration = Duration::from_millis(40);
@@ -64,6 +66,9 @@ pub struct Sea {
     pub counts: Counts,
     pub traffic: BTreeMap<&'static str, u64>,
     pub disks: BTreeMap<(usize, PartitionId), MemoryDisk>,
+    /// Each packet is held back for up to this long, so that they pass each other.
+    pub jitter_ms: u64,
+    twinned: usize,
     timing: Timing,
     identities: Vec<Identity>,
     processes: Vec<Option<Process>>,
@@ -72,7 +77,7 @@ pub struct Sea {
     /// When the gateway sent each entry and where, and when it had a full proof.
     entries: BTreeMap<Hash, (PartitionId, Duration, Option<Duration>)>,
     decided: BTreeMap<(PartitionId, LedgerId, Height), Hash>,
-    one_bs: BTreeMap<(usize, PartitionId, Ballot, Height), Hash>,
+    one_bs: BTreeMap<(PartitionId, Ballot, Height), BTreeSet<(usize, Hash)>>,
 }
 
 pub fn partition(ledgers: &[LedgerId]) -> PartitionId {
@@ -82,6 +87,10 @@ pub fn partition(ledgers: &[LedgerId]) -> PartitionId {
 impl Sea {
     /// Every pair of ledgers has a partition, and so has every three with the first.
     pub fn new(beat: Option<Duration>) -> Sea {
+        Sea::with_twin(beat, TWIN)
+    }
+
+    pub fn with_twin(beat: Option<Duration>, twinned: usize) -> Sea {
         let ledger = |(ledger, members): (LedgerId, &[usize])| Ledger {
             name: format!("l{ledger}"),
             operator: ACCOUNT.identity(),
@@ -107,6 +116,8 @@ impl Sea {
             counts: Counts::default(),
             traffic: BTreeMap::new(),
             disks: BTreeMap::new(),
+            jitter_ms: 0,
+            twinned,
             timing: Timing { beat, ..Timing::default() },
             identities: (0..=GATEWAY).map(|index| secret(index).identity()).collect(),
             processes: (0..=GATEWAY).map(|_| None).collect(),
@@ -116,9 +127,11 @@ impl Sea {
             decided: BTreeMap::new(),
             one_bs: BTreeMap::new(),
         };
+        sea.identities[TWIN] = sea.identities[twinned];
+        sea.meddler = Some(Box::new(move |from, _, _| from != TWIN));
         (0..=GATEWAY).for_each(|index| sea.launch(index, Standing::Ready));
         sea.run(8_000);
-        sea.notes.clear();
+        (sea.notes, sea.meddler) = (Vec::new(), None);
         sea
     }
 
@@ -130,12 +143,21 @@ impl Sea {
         Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 }
     }
 
+    fn clock_of(&self, index: usize) -> Now {
+        Now { wall_ms: self.clock().wall_ms + u64::from(index == TWIN), ..self.clock() }
+    }
+
+    fn key_of(&self, index: usize) -> usize {
+        if index == TWIN { self.twinned } else { index }
+    }
+
     fn is_in(&self, index: usize, id: PartitionId) -> bool {
+        let index = self.key_of(index);
         self.network.ledgers_of(id).iter().any(|&ledger| LEDGERS[usize::from(ledger)].contains(&index))
     }
 
     fn launch(&mut self, index: usize, standing: Standing) {
-        let (now, key, lineages) = (self.clock(), secret(index), Lineages::default());
+        let (now, key, lineages) = (self.clock_of(index), secret(self.key_of(index)), Lineages::default());
         let nonce = Hash::of("nonce", &(index as u64, now.wall_ms));
         let bases = (0..6).map(|ledger| self.network.base_chain(ledger));
         let ids = bases.chain(self.partitions.iter().copied());
@@ -147,11 +169,11 @@ impl Sea {
                 nonce: Hash::of("nonce", &(nonce, id)),
                 timing: self.timing,
                 history: History { lineages: lineages.clone(), ..History::default() },
-                ..fakes::config(&self.network, id, &key, &format!("r{}", index % 3))
+                ..fakes::config(&self.network, id, &key, &format!("r{}", self.key_of(index) % 3))
             };
             let disk = self.disks.entry((index, id)).or_insert_with(fakes::new_disk).clone();
             let mut replica = Replica::open(config, Tape::default(), disk, now).unwrap();
-            for ledger in (0..6).filter(|&ledger| LEDGERS[usize::from(ledger)].contains(&index)) {
+            for ledger in (0..6).filter(|&ledger| LEDGERS[usize::from(ledger)].contains(&self.key_of(index))) {
                 replica.begin_side(SetId { ledger, epoch: 0 }, standing, now);
             }
             replicas.insert(id, replica);
@@ -223,9 +245,18 @@ impl Sea {
         timeouts.map(|(_, id, _)| *id).collect()
     }
 
-    pub fn inject(&mut self, from: usize, to: usize, packet: Packet) {
+    /// Whether correct validators have voted for different blocks at one place.
+    pub fn has_seen_rivals(&self) -> bool {
+        let blocks = |votes: &BTreeSet<(usize, Hash)>| {
+            BTreeSet::from_iter(votes.iter().filter(|(voter, _)| *voter != self.twinned).map(|(_, block)| *block))
+        };
+        self.one_bs.values().any(|votes| blocks(votes).len() > 1)
+    }
+
+    fn inject(&mut self, from: usize, to: usize, packet: Packet) {
         self.posted += 1;
-        let delay = if from == to { Duration::ZERO } else { Sea::delay(from, to) };
+        let jitter = Duration::from_millis(self.jitter_ms * u64::from(Hash::of("jitter", &self.posted).0[0]) / 255);
+        let delay = if from == to { Duration::ZERO } else { Sea::delay(self.key_of(from), self.key_of(to)) + jitter };
         self.wire.insert((self.now + delay, self.posted), (from, to, packet));
     }
 
@@ -249,7 +280,9 @@ impl Sea {
 
     fn post_to(&mut self, from: usize, to: impl IntoIterator<Item = Identity>, packet: Packet) {
         for peer in to {
-            self.post(from, self.identities.iter().position(|known| *known == peer).unwrap(), packet.clone());
+            let is_it =
+                |&index: &usize| self.identities[index] == peer && (index == from || peer != self.identities[from]);
+            Vec::from_iter((0..=GATEWAY).filter(is_it)).into_iter().for_each(|to| self.post(from, to, packet.clone()));
         }
     }
 
@@ -279,7 +312,7 @@ impl Sea {
     }
 
     fn deliver(&mut self, from: usize, to: usize, packet: Packet) {
-        let (now, sender) = (self.clock(), self.identities[from]);
+        let (now, sender) = (self.clock_of(to), self.identities[from]);
         let Some(Process { replicas, turns, lookout, convoys, .. }) = &mut self.processes[to] else { return };
         match packet {
             Packet::Message(id, message) => {
@@ -299,7 +332,7 @@ impl Sea {
     }
 
     fn work(&mut self, index: usize, is_new_time: bool) {
-        let now = self.clock();
+        let now = self.clock_of(index);
         let Some(mut process) = self.processes[index].take() else { return };
         process.lookout.tick(now);
         let Errands { pulses, turns } = process.lookout.errands();
@@ -317,7 +350,7 @@ impl Sea {
             errands.sends.into_iter().for_each(|(to, signal)| self.post_to(index, to, Packet::Signal(signal)));
             errands.turns.into_iter().for_each(|id| self.turn(index, &mut process, id, false));
             for Signed { votes, sends } in errands.signed {
-                votes.iter().for_each(|(id, vote)| self.judge(index, *id, vote));
+                votes.iter().for_each(|(id, vote)| self.judge(index, process.replicas[id].sets(), vote));
                 sends.into_iter().for_each(|(to, signal)| self.post_to(index, [to], Packet::Signal(signal)));
             }
         }
@@ -325,14 +358,14 @@ impl Sea {
     }
 
     fn turn(&mut self, index: usize, process: &mut Process, id: PartitionId, is_forced: bool) {
-        let (now, Some(replica)) = (self.clock(), process.replicas.get_mut(&id)) else { return };
+        let (now, Some(replica)) = (self.clock_of(index), process.replicas.get_mut(&id)) else { return };
         let ticks = is_forced || replica.wants_tick() || !replica.is_lent();
         self.counts.ticks += u64::from(ticks);
         for output in if ticks { fakes::turn(replica, now) } else { replica.outputs() } {
             match output {
                 Output::Send { to, message, .. } => {
                     if let Message::Vote(vote, _) = &message {
-                        self.judge(index, id, vote);
+                        self.judge(index, replica.sets(), vote);
                     }
                     self.post_to(index, to, Packet::Message(id, message));
                 }
@@ -358,11 +391,18 @@ impl Sea {
         process.timers.insert(id, if replica.wants_tick() { self.now } else { replica.deadline() });
     }
 
-    /// No validator votes for two blocks at one place, however its votes are signed.
-    fn judge(&mut self, voter: usize, id: PartitionId, Vote { statement, .. }: &Vote) {
-        if statement.kind == Kind::OneB {
-            let place = (voter, id, statement.ballot.clone(), statement.height);
-            assert_eq!(*self.one_bs.entry(place).or_insert(statement.block), statement.block);
+    /// No correct validator votes for two blocks at one place, or locks without a real polka, however its votes are signed.
+    fn judge(&mut self, index: usize, sets: &Sets, Vote { statement, .. }: &Vote) {
+        let (voter, Statement { kind, ballot, height, block }) = (self.key_of(index), statement);
+        let one_bs = self.one_bs.entry((sets.partition(), ballot.clone(), *height)).or_default();
+        if *kind == Kind::OneB {
+            one_bs.insert((voter, *block));
+            assert!(voter == self.twinned || one_bs.iter().filter(|(other, _)| *other == voter).count() == 1);
+        } else if *kind == Kind::TwoA {
+            let committee = sets.voters(ballot).unwrap();
+            let voters = one_bs.iter().filter(|(_, other)| other == block);
+            let seats = voters.filter_map(|&(voter, _)| committee.index_of(&self.identities[voter]));
+            assert_eq!(committee.quorate(seats).len(), ballot.sets.len(), "{index} has locked on no polka");
         }
     }
 }
