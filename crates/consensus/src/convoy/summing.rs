@@ -16,6 +16,7 @@ use crate::aggregator::bad_signers;
 
 struct Tally {
     committee: Arc<Committee>,
+    digest: Hash,
     shares: BTreeMap<usize, (Share, Vec<Mac>)>,
     /// The first quorum, and its MACs for each of the list's audience if all signers sent theirs.
     sum: Option<(Sum, Vec<Mac>)>,
@@ -61,7 +62,16 @@ impl Summing {
             served.for_each(|(_, member)| seats.entry(member).or_default().push(set));
             for kind in kinds() {
                 let (committee, shares) = (roster.committee.clone(), BTreeMap::new());
-                tallies.insert((kind, set), Tally { committee, shares, sum: None, is_audited: false });
+                tallies.insert(
+                    (kind, set),
+                    Tally {
+                        committee,
+                        digest: manifest.lists[&set].digest(kind),
+                        shares,
+                        sum: None,
+                        is_audited: false,
+                    },
+                );
             }
         }
         let mut alike = BTreeMap::<_, Vec<_>>::new();
@@ -84,9 +94,9 @@ impl Summing {
     /// Returns whether that completes a sum.
     pub fn count(&mut self, own: &Own, from: Identity, kind: Kind, shares: Vec<ListShare>) -> bool {
         let mut is_news = false;
-        for ListShare { set, share, macs } in shares.into_iter().filter(|_| !own.faulty.contains(&from)) {
+        for ListShare { set, digest, share, macs } in shares.into_iter().filter(|_| !own.faulty.contains(&from)) {
             let audience = self.audience_size(kind, set);
-            if let Some(tally) = self.tallies.get_mut(&(kind, set))
+            if let Some(tally) = self.tallies.get_mut(&(kind, set)).filter(|tally| tally.digest == digest)
                 && let Some(seat) = tally.committee.index_of(&from)
             {
                 let macs = if macs.len() == audience { macs } else { Vec::new() };
@@ -122,13 +132,13 @@ impl Summing {
     }
 
     /// Drops the bad shares of a list. If there were any, its next sum goes to all who had the last.
-    pub fn audit(&mut self, own: &mut Own, kind: Kind, set: SetId, digest: Hash) {
+    pub fn audit(&mut self, own: &mut Own, kind: Kind, set: SetId) {
         let audience = self.audience_size(kind, set);
         let Some(tally) = self.tallies.get_mut(&(kind, set)).filter(|it| it.sum.is_some() && !it.is_audited) else {
             return;
         };
         let shares = Vec::from_iter(tally.shares.iter().map(|(&seat, &(share, _))| (seat, share)));
-        let bad = bad_signers(own.scheme(), &tally.committee, &digest, &shares);
+        let bad = bad_signers(own.scheme(), &tally.committee, &tally.digest, &shares);
         // The shares that complete the next sum are unchecked, so only a sum that was right ends the audits.
         tally.is_audited = bad.is_empty();
         for seat in bad {

@@ -154,7 +154,7 @@ impl Voyage {
             return;
         }
         if let Some(summing) = &mut self.summing {
-            summing.audit(turn.own, kind, set, list.digest(kind));
+            summing.audit(turn.own, kind, set);
         }
         if let Some(round) = self.rounds.iter().position(|round| round.kind == kind) {
             self.pair(turn, round, [set].into());
@@ -215,6 +215,7 @@ impl Voyage {
                 let mac = |peer| turn.own.keys.with(peer).map_or(Mac::default(), |keys| keys.make(&digest));
                 shares.push(ListShare {
                     set,
+                    digest,
                     share,
                     macs: audiences.get(place).into_iter().flatten().map(mac).collect(),
                 });

@@ -112,6 +112,8 @@ pub struct Slice {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListShare {
     pub set: SetId,
+    /// A faulty captain may have shown the aggregator another list, and the voter must not be blamed for that.
+    pub digest: Hash,
     pub share: Share,
     /// With a 1b: one for each validator that the aggregator serves and that has a leaf of the list, in their order.
     pub macs: Vec<Mac>,

@@ -77,7 +77,7 @@ fn a_captain_is_replaced_by_one_election_although_its_last_convoys_reached_only_
     let (captain, _) = sea.leader(partition(&[0, 1]));
     let longest = through(&mut sea, 3_000, |sea| {
         sea.meddler = Some(Box::new(move |from, to, packet| {
-            from != captain || to % 3 == captain % 3 || !matches!(packet, Packet::Signal(Signal::Slice(_)))
+            from != captain || to % 3 != captain % 3 || !matches!(packet, Packet::Signal(Signal::Slice(_)))
         }));
         sea.load(100, 2);
         sea.kill(captain);
@@ -106,6 +106,17 @@ fn a_dark_ledger_holds_up_others_only_for_a_moment_and_its_partitions_come_back(
     sea.run(10_000);
     assert!(sea.longest(before, all) < u128::MAX && is_lent_everywhere(&mut sea));
     assert!(through(&mut sea, 0, |_| {}) <= PROMPT_MS);
+}
+
+#[test]
+fn blocks_that_share_a_convoy_with_a_dark_ledgers_are_listed_again() {
+    let mut sea = Sea::new(Some(BEAT));
+    let (network, since) = (sea.network.clone(), sea.now);
+    sea.meddler = Some(Box::new(|from, _, _| !LEDGERS[5].contains(&from)));
+    sea.load(10, sea.partitions.len());
+    sea.run(1_000);
+    let longest = sea.longest(since, |id| !network.ledgers_of(id).contains(&5));
+    assert!((PROMPT_MS..600).contains(&longest), "{longest}");
 }
 
 #[test]

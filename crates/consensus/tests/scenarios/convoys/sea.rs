@@ -22,7 +22,7 @@ pub const LEDGERS: [&[usize]; 6] = [
     &[17, 18, 19, 20],
     &[21, 22, 23, 24],
 ];
-/// A second process with some validator's key, if the sea has one. Its clock is ahead, so its blocks are rivals.
+/// A second process with some validator's key, if the sea has one. Under load its clock is ahead, so its blocks are rivals.
 pub const TWIN: usize = 25;
 pub const GATEWAY: usize = 26;
 /// One way, between two regions and within one.
@@ -128,7 +128,7 @@ impl Sea {
             one_bs: BTreeMap::new(),
         };
         sea.identities[TWIN] = sea.identities[twinned];
-        sea.meddler = Some(Box::new(move |from, _, _| from != TWIN));
+        sea.meddler = Some(Box::new(|from, to, _| from != TWIN || to == TWIN));
         (0..=GATEWAY).for_each(|index| sea.launch(index, Standing::Ready));
         sea.run(8_000);
         (sea.notes, sea.meddler) = (Vec::new(), None);
@@ -144,7 +144,7 @@ impl Sea {
     }
 
     fn clock_of(&self, index: usize) -> Now {
-        Now { wall_ms: self.clock().wall_ms + u64::from(index == TWIN), ..self.clock() }
+        Now { wall_ms: self.clock().wall_ms + u64::from(index == TWIN && !self.entries.is_empty()), ..self.clock() }
     }
 
     fn key_of(&self, index: usize) -> usize {
@@ -158,7 +158,7 @@ impl Sea {
 
     fn launch(&mut self, index: usize, standing: Standing) {
         let (now, key, lineages) = (self.clock_of(index), secret(self.key_of(index)), Lineages::default());
-        let nonce = Hash::of("nonce", &(index as u64, now.wall_ms));
+        let nonce = Hash::of("nonce", &(self.key_of(index) as u64, now.wall_ms));
         let bases = (0..6).map(|ledger| self.network.base_chain(ledger));
         let ids = bases.chain(self.partitions.iter().copied());
         let ids = Vec::from_iter(ids.filter(|&id| self.is_in(index, id) || (index == GATEWAY && id.is_opened())));
