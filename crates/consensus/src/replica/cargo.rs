@@ -141,8 +141,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         {
             return false;
         }
-        if self.dormancy.is_queued {
-            self.begin_rejoining();
+        if self.is_dormant() && self.has_upkeep() {
+            self.begin_shift();
         }
         let (offer, first) = (cargo.statement(Kind::OneB), cargo.ballot.sets[0].ledger);
         let is_offered = |whole: &Whole| (whole.hash, whole.block.header.draft.height) == (offer.block, offer.height);

@@ -34,6 +34,7 @@ pub enum Packet {
     Message(PartitionId, Message),
     Signal(Signal),
     Pulse(Pulse),
+    Read(ReadMessage),
     Broken,
 }
 
@@ -45,6 +46,7 @@ struct Process {
     timers: BTreeMap<PartitionId, Duration>,
     turns: BTreeSet<PartitionId>,
     lookout: Lookout,
+    reads: Reads,
     convoys: Option<Convoys>,
 }
 
@@ -183,6 +185,7 @@ impl Sea {
             timers: BTreeMap::new(),
             turns: ids.into_iter().collect(),
             lookout: Lookout::new(now.wall_ms, self.now),
+            reads: Reads::new(key.identity(), now.wall_ms),
             convoys: self.timing.beat.map(|beat| Convoys::new(self.network.clone(), key, nonce, beat)),
         });
     }
@@ -267,6 +270,7 @@ impl Sea {
         let name = match &packet {
             Packet::Message(_, message) => message.into(),
             Packet::Signal(signal) => signal.into(),
+            Packet::Read(message) => message.into(),
             Packet::Pulse(_) | Packet::Broken => "",
         };
         if from != to && !name.is_empty() {
@@ -313,14 +317,16 @@ impl Sea {
 
     fn deliver(&mut self, from: usize, to: usize, packet: Packet) {
         let (now, sender) = (self.clock_of(to), self.identities[from]);
-        let Some(Process { replicas, turns, lookout, convoys, .. }) = &mut self.processes[to] else { return };
+        let Some(Process { replicas, turns, lookout, reads, convoys, .. }) = &mut self.processes[to] else { return };
         match packet {
             Packet::Message(id, message) => {
                 turns.extend(replicas.get_mut(&id).map(|replica| replica.receive(sender, message, now)).map(|()| id));
             }
             Packet::Signal(signal) => convoys.as_mut().unwrap().receive(replicas, sender, signal, now),
             Packet::Pulse(pulse) => lookout.receive(sender, pulse, now.monotonic),
+            Packet::Read(message) => reads.receive((sender, true), message, now.monotonic),
             Packet::Broken => {
+                reads.peer_down(sender, now.monotonic);
                 lookout.peer_down(sender);
                 convoys.iter_mut().for_each(|convoys| convoys.peer_down(sender));
                 for (&id, replica) in replicas.iter_mut().filter(|(_, replica)| !replica.is_dormant()) {
@@ -337,8 +343,10 @@ impl Sea {
         process.lookout.tick(now);
         let Errands { pulses, turns } = process.lookout.errands();
         pulses.into_iter().for_each(|(peer, pulse)| self.post_to(index, [peer], Packet::Pulse(pulse)));
+        process.reads.tick(self.now);
+        process.reads.take_messages().into_iter().for_each(|(to, it)| self.post_to(index, [to], Packet::Read(it)));
         let due = process.timers.iter().filter(|(_, at)| is_new_time && **at <= self.now).map(|(id, _)| *id);
-        let forced = BTreeSet::from_iter(due.chain(turns));
+        let forced = BTreeSet::from_iter(due.chain(turns).chain(process.reads.take_turns()));
         for id in std::mem::take(&mut process.turns).union(&forced) {
             self.turn(index, &mut process, *id, forced.contains(id));
         }
@@ -359,6 +367,7 @@ impl Sea {
 
     fn turn(&mut self, index: usize, process: &mut Process, id: PartitionId, is_forced: bool) {
         let (now, Some(replica)) = (self.clock_of(index), process.replicas.get_mut(&id)) else { return };
+        process.reads.attend(replica, now);
         let ticks = is_forced || replica.wants_tick() || !replica.is_lent();
         self.counts.ticks += u64::from(ticks);
         for output in if ticks { fakes::turn(replica, now) } else { replica.outputs() } {
@@ -381,6 +390,7 @@ impl Sea {
                         self.entries.entry(entry.hash()).and_modify(|(.., done)| _ = done.get_or_insert(self.now));
                     }
                 }
+                Output::Row(row) => process.reads.post(row, self.now),
                 Output::Noted(note) => self.notes.push((index, id, note)),
                 Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),
                 _ => {}
