@@ -3,8 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    HandoverStore, Hash, Height, Identity, Lineages, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId, Secret,
-    Step,
+    BEAT, HandoverStore, Hash, Height, Identity, Lineages, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId,
+    Secret, Step,
 };
 
 use crate::Permit;
@@ -12,11 +12,6 @@ use crate::placement::on_one_host;
 
 /// The usual, and the greatest, [`Timing::window`].
 pub const WINDOW: Height = 64;
-
-/// The time between a captain's convoys, which would let shared partitions share their signatures, syncs and messages.
-/// It is off until nodes and the simulator drive the engine, since a replica that has lent its ballot waits for that.
-/// `journal/convoy-engine.md` has what it gains, and what is left to do.
-const BEAT: Option<Duration> = None;
 
 /// A reading of both clocks.
 #[derive(Debug, Clone, Copy, Default)]

@@ -34,6 +34,8 @@ impl Trunk {
     pub fn of(network: &Network, partition: PartitionId) -> Trunk {
         match !partition.is_opened() && network.knows(partition) && network.ledgers_of(partition).len() == 1 {
             true => Trunk::Own(partition),
+            // One engine attends them all.
+            false if chimera_types::BEAT.is_some() => Trunk::Common(0),
             false => Trunk::Common((partition.spread() % u64::from(COMMON_TRUNKS)) as u8),
         }
     }

@@ -36,6 +36,10 @@ impl Kinds {
         self.messages.get_or_create(&[("kind", kind)]).inc();
     }
 
+    pub fn count_messages(&self, kind: &'static str, peers: usize) {
+        self.messages.get_or_create(&[("kind", kind)]).inc_by(peers as u64);
+    }
+
     pub fn counter(&self, me: Identity, ledgers: usize) -> KindCounter {
         KindCounter { kinds: self.clone(), me, ledgers, messages: BTreeMap::new(), last_proposed: None }
     }

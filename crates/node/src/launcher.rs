@@ -43,6 +43,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub contacts: Contacts,
     pub lookout: SharedLookout,
     pub pools: Pools,
+    pub harbor: worker::Harbor,
     pub memory: chimera_inventory::MemoryBudget,
     pub decisions: chimera_inventory::Decisions,
     /// Those of the common workers, by their trunks' numbers.

@@ -194,6 +194,7 @@ impl<R: Send + 'static> Node<R> {
             contacts: Default::default(),
             lookout: SharedLookout::new(&lookouts_endpoint)?,
             pools,
+            harbor: crate::worker::Harbor::new(),
             porches: endpoints.iter().map(Porch::new).collect(),
             workers: Default::default(),
             memory: Default::default(),

@@ -1,5 +1,7 @@
 //! One partition in a process: how it is opened, and what a worker's visit does.
 
+mod convoying;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::{Arc, PoisonError};
@@ -43,7 +45,11 @@ pub(crate) struct Partition<H: Hook> {
     id: PartitionId,
     launcher: Arc<Launcher<H>>,
     identity: Identity,
+    /// The beginning of its clock, and when it was opened by that.
     started: Instant,
+    opened_at: Duration,
+    /// Why the engine could not finish a step.
+    unread: Option<String>,
     /// A span's own `clone` goes through the subscriber, which is too slow for every visit.
     span: Arc<Span>,
     replica: SharedReplica,
@@ -172,7 +178,9 @@ impl<H: Hook> Partition<H> {
         (id, birth): (PartitionId, Birth),
         mailbox: Arc<Mailbox<H::Request>>,
     ) -> Result<Partition<H>> {
-        let (shared, started) = (&launcher.shared, Instant::now());
+        let shared = &launcher.shared;
+        let started = if chimera_types::BEAT.is_some() { launcher.harbor.started } else { Instant::now() };
+        let opened_at = started.elapsed();
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());
         let handovers = Arc::new(DiskHandovers::open(path, served, FOREIGN_BYTES_MAX, shared.shutdown.clone())?);
@@ -186,7 +194,7 @@ impl<H: Hook> Partition<H> {
         let pool = if replica.sets().ledgers().len() == 1 { &launcher.pools.urgent } else { &launcher.pools.fetchers };
         let keeper = Keeper::new(handovers, &replica, pool.clone(), mailbox.bell.clone());
         shared.handovers.write().unwrap_or_else(PoisonError::into_inner).insert(id, keeper.handovers.clone());
-        routine!(id, info, seconds = started.elapsed().as_secs_f64(), "opened the log");
+        routine!(id, info, seconds = (started.elapsed() - opened_at).as_secs_f64(), "opened the log");
         let meters = shared.metrics.of((!id.is_opened()).then_some(&shared.network().partition_name(id)));
         // A start opens thousands.
         replica.disk_mut().close_readers();
@@ -200,6 +208,8 @@ impl<H: Hook> Partition<H> {
             id,
             identity: shared.identity,
             started,
+            opened_at,
+            unread: None,
             span: Span::current().into(),
             hook,
             replica,
@@ -273,7 +283,8 @@ impl<H: Hook> Partition<H> {
     pub fn visit(&mut self, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
         let span = self.span.clone();
         let (_entered, replica) = (span.enter(), &mut *self.replica.lock_arc());
-        ColdStorage::guard(|| self.work(replica, tools, events)).unwrap_or_else(|problem| {
+        let worked = self.unread.take().map_or_else(|| ColdStorage::guard(|| self.work(replica, tools, events)), Err);
+        worked.unwrap_or_else(|problem| {
             tracing::error!("{problem}; reading the state from the disk again, which repairs it. Check the disk");
             Ok(Next::Stop)
         })
@@ -316,7 +327,7 @@ impl<H: Hook> Partition<H> {
     }
 
     fn must_stop(&mut self, replica: &Replica) -> Result<bool> {
-        if self.is_on_probation && self.started.elapsed() >= PROBATION {
+        if self.is_on_probation && self.started.elapsed() >= self.opened_at + PROBATION {
             self.is_on_probation = false;
             self.launcher.end_expectation(self.id);
             if !self.launcher.is_wanted(self.id) {
@@ -365,8 +376,10 @@ impl<H: Hook> Partition<H> {
     }
 
     fn deadline(&self, replica: &Replica) -> Duration {
-        let (relayer, probation) =
-            (self.relayer.as_ref().and_then(Relayer::deadline), self.is_on_probation.then_some(PROBATION));
+        let (relayer, probation) = (
+            self.relayer.as_ref().and_then(Relayer::deadline),
+            self.is_on_probation.then_some(self.opened_at + PROBATION),
+        );
         [self.hook.deadline(), relayer, probation].into_iter().flatten().fold(replica.deadline(), Duration::min)
     }
 
@@ -396,6 +409,7 @@ impl<H: Hook> Partition<H> {
             replica.hasten_everywhere();
         }
         self.launcher.lookout.attend(replica);
+        self.tell_engine(replica, tools);
         self.users.can_wait = replica.can_wait();
         if let (&[ledger], true) = (replica.sets().ledgers(), self.launcher.validates()) {
             self.launcher.tend_invitations(ledger, replica);

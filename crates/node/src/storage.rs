@@ -46,6 +46,8 @@ pub(crate) struct Storage {
     snapshots: Counter,
     /// What has been given to a job or to the journal.
     taken: Ticket,
+    /// What a listed vote waits for.
+    awaited: Ticket,
     write_at: Option<Duration>,
     /// When the last snapshot began, and the bytes logged since.
     logged: (Instant, usize),
@@ -66,6 +68,7 @@ impl Storage {
             folder,
             snapshots,
             taken: 0,
+            awaited: 0,
             write_at: None,
             logged: (Instant::now(), 0),
             held: VecDeque::new(),
@@ -79,6 +82,12 @@ impl Storage {
     /// Keeps a message until everything appended so far is synced.
     pub fn hold(&mut self, store: &Store, letter: Letter) {
         self.held.push_back((store.ticket(), letter));
+    }
+
+    /// Has everything appended so far synced, for a message that is kept elsewhere.
+    pub fn await_all(&mut self, store: &Store) -> Ticket {
+        self.awaited = store.ticket();
+        self.awaited
     }
 
     pub fn release(&mut self, store: &Store) -> Option<Letter> {
@@ -107,7 +116,7 @@ impl Storage {
         while overflowing && store.is_writing() && !self.shutdown.has_ended() {
             std::thread::sleep(STALL_CHECK_PERIOD);
         }
-        let awaited = self.held.back().is_some_and(|(ticket, _)| *ticket > self.taken);
+        let awaited = self.held.back().map_or(0, |(ticket, _)| *ticket).max(self.awaited) > self.taken;
         let due = *self.write_at.get_or_insert(now + LAZY_WRITE_DELAY) <= now;
         let is_large = bytes >= LAZY_WRITE_BYTES && !store.is_writing();
         if !(awaited || due || is_large) {

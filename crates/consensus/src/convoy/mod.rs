@@ -34,7 +34,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Hash, Identity, Kind, MacKeys, Network, PartitionId, Scheme, Secret, Vote};
+use chimera_types::{
+    Application, Disk, Hash, Identity, Kind, LedgerId, MacKeys, Network, PartitionId, Scheme, Secret, Vote,
+};
 
 use self::captain::Captain;
 use self::manifest::Manifest;
@@ -88,10 +90,6 @@ impl Errands {
         if !to.is_empty() {
             self.sends.push((to, signal));
         }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.sends.is_empty() && self.signed.is_empty() && self.turns.is_empty()
     }
 }
 
@@ -178,7 +176,7 @@ impl Convoys {
     pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Now) {
         let id = replica.sets().partition();
         if let Some((ledger, term)) = replica.base_term() {
-            return self.reigns.on_base_chain(ledger, term, now.monotonic, &mut self.errands);
+            return self.set_base_term(ledger, term, now);
         }
         let Some((anchor, are_sets_new)) = replica.anchor_set() else { return };
         let seat = |is_new: bool| (is_new.then(|| replica.captains()), replica.validators().collect());
@@ -188,6 +186,11 @@ impl Convoys {
         self.captain.set_due(id, replica.cargo_due(), self.own.beat, now);
         let first = (id, ConvoyId { captain: Identity([0; _]), number: 0 });
         self.stirred.extend(self.awaited.range(first..).take_while(|(of, _)| *of == id).map(|&(_, convoy)| convoy));
+    }
+
+    /// In place of [`Convoys::attend`], for a base chain that runs on another thread. See [`Replica::base_term`].
+    pub fn set_base_term(&mut self, ledger: LedgerId, term: u32, now: Now) {
+        self.reigns.on_base_chain(ledger, term, now.monotonic, &mut self.errands);
     }
 
     /// The process no longer runs a partition.
@@ -290,6 +293,11 @@ impl Convoys {
             self.awaited.extend(voyage.awaited().map(|partition| (partition, id)));
         }
         self.voyages.retain(|_, voyage| now.monotonic < voyage.ends_at());
+    }
+
+    pub fn has_errands(&self) -> bool {
+        let Errands { sends, signed, turns } = &self.errands;
+        !(sends.is_empty() && signed.is_empty() && turns.is_empty())
     }
 
     pub fn errands(&mut self) -> Errands {

@@ -31,7 +31,7 @@ pub(super) struct Lending {
 
 impl<A: Application, D: Disk> Replica<A, D> {
     /// The ledger and its term, if this is a base chain.
-    pub(crate) fn base_term(&self) -> Option<(LedgerId, u32)> {
+    pub fn base_term(&self) -> Option<(LedgerId, u32)> {
         let &[ledger] = self.cx.ledgers() else { return None };
         Some((ledger, self.pacemaker.view(ledger).0))
     }

@@ -120,8 +120,10 @@ impl<H: Hook> Common<H> {
             self.worker.wait(self.parked.front().map(|parked| parked.until), &mut events)?;
             if self.worker.tools.links.endpoint.take_call() {
                 self.clear_porch()?;
+                self.worker.take_terms();
             }
             events.drain(..).for_each(|event| self.sort(event));
+            self.worker.run_convoys();
             let began = if self.worker.ready.is_empty() { Duration::ZERO } else { cpu_time() };
             let mut cpu = began;
             while (cpu < began + ROUND_CPU_MAX || self.worker.waiting_bytes > WAITING_BYTES_MAX)
@@ -137,6 +139,7 @@ impl<H: Hook> Common<H> {
             }
             self.worker.keep_up();
             self.worker.tools.journal.iter_mut().try_for_each(SharedLog::write)?;
+            self.worker.release_signed()?;
             self.expire();
         }
         Ok(())
@@ -183,8 +186,12 @@ impl<H: Hook> Common<H> {
     }
 
     fn sort(&mut self, event: Event) {
+        if matches!(&event, Event::Frame(from, frame) if self.worker.take_signal(*from, frame)) {
+            return;
+        }
         let (peer, links) = (event.peer(), &mut self.worker.tools.links);
         let Event::Frame(_, frame) = &event else {
+            self.worker.tools.convoys.iter_mut().for_each(|convoys| convoys.peer_down(peer));
             for id in links.take_talkers(&peer) {
                 self.deliver(id, event.clone());
             }
@@ -238,7 +245,10 @@ impl<H: Hook> Common<H> {
         self.worker.stir(id, now);
         let used = self.worker.residents.get_mut(&id).expect("it was just visited").usage.add(spent, now);
         let is_crowded = self.usage.add(spent, now) >= CROWDED_CPU_MIN;
-        if (if is_crowded { used } else { spent }) < BUSY_CPU_MIN || self.away.len() >= AWAY_MAX {
+        if (if is_crowded { used } else { spent }) < BUSY_CPU_MIN
+            || self.away.len() >= AWAY_MAX
+            || self.worker.tools.convoys.is_some()
+        {
             return Ok(());
         }
         self.usage.used = self.usage.used.saturating_sub(used);

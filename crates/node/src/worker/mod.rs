@@ -4,6 +4,7 @@
 //! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy.
 
 mod common;
+mod convoys;
 mod housekeeping;
 mod links;
 mod rota;
@@ -13,11 +14,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use chimera_consensus::convoy::Convoys;
 use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
 use chimera_types::PartitionId;
 
 use self::common::Usage;
 pub(crate) use self::common::{Arrival, Porch, start_common};
+pub(crate) use self::convoys::Harbor;
+use self::convoys::Quay;
 use self::housekeeping::Housekeeping;
 pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
 use self::rota::Rota;
@@ -41,6 +45,8 @@ pub(crate) struct Tools {
     pub rate_limiter: RateLimiter,
     /// Only a validator's common workers have one.
     pub journal: Option<SharedLog>,
+    /// With convoys, the worker of all shared partitions has this.
+    pub convoys: Option<Convoys>,
 }
 
 struct Resident<H: Hook> {
@@ -65,12 +71,15 @@ struct Worker<H: Hook> {
     /// Of the events that wait for their visits.
     waiting_bytes: usize,
     housekeeping: Housekeeping,
+    quay: Quay,
 }
 
 impl<H: Hook> Worker<H> {
     fn new(launcher: Arc<Launcher<H>>, trunk: Trunk, calls: Arc<Calls>, links: Links) -> Result<Worker<H>> {
         launcher.shared.shutdown.wake_at_end(trunk, Some(calls.waker.clone()));
-        let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None };
+        let beat = chimera_types::BEAT.filter(|_| trunk == Trunk::Common(0));
+        let convoys = beat.map(|beat| convoys::engine(&launcher, beat)).transpose()?;
+        let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None, convoys };
         let (residents, agenda, ready) = Default::default();
         Ok(Worker {
             launcher,
@@ -82,6 +91,7 @@ impl<H: Hook> Worker<H> {
             ready,
             waiting_bytes: 0,
             housekeeping: Housekeeping::new()?,
+            quay: Quay::default(),
         })
     }
 
@@ -100,6 +110,7 @@ impl<H: Hook> Worker<H> {
     fn take_out(&mut self, id: PartitionId) -> Box<Partition<H>> {
         let Resident { partition, due, .. } = self.residents.remove(&id).expect("it lives here");
         due.inspect(|&due| _ = self.agenda.remove(&(due, id)));
+        self.drop_from_convoys(id);
         partition
     }
 
@@ -122,6 +133,7 @@ impl<H: Hook> Worker<H> {
             .map(|(due, _)| *due)
             .into_iter()
             .chain(until)
+            .chain(self.convoys_due())
             .fold(self.housekeeping_due(), Instant::min);
         self.tools.links.poll(if self.ready.is_empty() { due } else { Instant::now() }, events)?;
         let (now, called) = (Instant::now(), std::mem::take(&mut *self.calls.partitions.lock()));

@@ -1,0 +1,44 @@
+//! What the convoy engine's driver needs of a partition.
+
+use anyhow::Result;
+use chimera_inventory::ColdStorage;
+use chimera_store::Ticket;
+use chimera_types::Vote;
+
+use super::Partition;
+use crate::worker::Tools;
+use crate::{Hook, Replica};
+
+impl<H: Hook> Partition<H> {
+    /// A base chain has another worker than the engine, which is told only its term.
+    pub(super) fn tell_engine(&mut self, replica: &mut Replica, tools: &mut Tools) {
+        if let Some(convoys) = &mut tools.convoys {
+            convoys.attend(replica, self.now());
+        } else if let Some((ledger, term)) = replica.base_term().filter(|_| chimera_types::BEAT.is_some()) {
+            self.launcher.harbor.post_term(ledger, term, &self.launcher.porches[0]);
+        }
+    }
+
+    /// Lets the engine at the replica between visits. If the disk withholds a record, the next visit stops the partition.
+    pub fn lend<T>(&mut self, step: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        let replica = &mut *self.replica.lock();
+        let result = self.unread.is_none().then(|| ColdStorage::guard(|| step(replica)))?;
+        result.inspect_err(|_| self.mailbox.bell.ring()).map_err(|problem| self.unread = Some(problem)).ok()
+    }
+
+    /// Has the next visit sync all that the log has now, and returns the ticket for that.
+    pub fn ask_for_sync(&mut self) -> Ticket {
+        self.storage.await_all(self.replica.lock().disk_mut())
+    }
+
+    pub fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.replica.lock().disk_mut().completed()
+    }
+
+    /// A listed vote is synced, and about to leave.
+    pub fn note_vote(&mut self, vote: &Vote) -> Result<()> {
+        self.last_votes.iter_mut().try_for_each(|votes| votes.note(&mut self.replica.lock(), vote))?;
+        self.record_log();
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Drives the convoy engine, on the one common worker that then has every shared partition.
+//!
+//! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use chimera_consensus::convoy::{Convoys, Fleet, Signal, Signed};
+use chimera_inventory::Inventory;
+use chimera_store::{Store, Ticket};
+use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
+use parking_lot::Mutex;
+
+use super::{Porch, Resident, Worker};
+use crate::launcher::Launcher;
+use crate::partition::read_clocks;
+use crate::{Hook, Replica, random};
+
+/// No tag begins with it.
+const MARK: u8 = u8::MAX;
+
+/// What a process's threads share with its engine.
+pub(crate) struct Harbor {
+    /// The engine hands its own time to the replicas, so all have one clock.
+    pub started: Instant,
+    terms: Mutex<BTreeMap<LedgerId, u32>>,
+}
+
+impl Harbor {
+    pub fn new() -> Harbor {
+        Harbor { started: Instant::now(), terms: Mutex::default() }
+    }
+
+    pub fn post_term(&self, ledger: LedgerId, term: u32, engine: &Porch<impl Hook>) {
+        if self.terms.lock().insert(ledger, term) != Some(term) {
+            engine.desk.calls.waker.wake();
+        }
+    }
+}
+
+/// What waits between the engine's ticks.
+#[derive(Default)]
+pub(super) struct Quay {
+    /// Each with the tickets of its partitions' logs.
+    unsynced: VecDeque<(Vec<Ticket>, Signed)>,
+    own_signals: Vec<Signal>,
+}
+
+struct Residents<'a, H: Hook>(&'a mut BTreeMap<PartitionId, Resident<H>>);
+
+impl<H: Hook> Fleet for Residents<'_, H> {
+    type App = Inventory;
+    type Disk = Store;
+
+    fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        self.0.get_mut(&id)?.partition.lend(step)
+    }
+}
+
+pub(super) fn engine(launcher: &Launcher<impl Hook>, beat: Duration) -> Result<Convoys> {
+    Ok(Convoys::new(launcher.shared.network(), launcher.secret.clone(), Hash(random()?), beat))
+}
+
+impl<H: Hook> Worker<H> {
+    /// Returns whether the frame was the engine's.
+    pub(super) fn take_signal(&mut self, from: Identity, frame: &Bytes) -> bool {
+        let (Some(convoys), [MARK, signal @ ..]) = (&mut self.tools.convoys, &frame[..]) else { return false };
+        let now = read_clocks(self.launcher.harbor.started);
+        match borsh::from_slice(signal) {
+            Ok(signal) => convoys.receive(&mut Residents(&mut self.residents), from, signal, now),
+            Err(_) => _ = self.launcher.shared.metrics.totals.peer_messages_malformed.inc(),
+        }
+        true
+    }
+
+    pub(super) fn take_terms(&mut self) {
+        let (Some(convoys), harbor) = (&mut self.tools.convoys, &self.launcher.harbor) else { return };
+        let now = read_clocks(harbor.started);
+        harbor.terms.lock().iter().for_each(|(&ledger, &term)| convoys.set_base_term(ledger, term, now));
+    }
+
+    /// A stopped partition's tickets are of another store than its next opening has.
+    pub(super) fn drop_from_convoys(&mut self, id: PartitionId) {
+        self.tools.convoys.iter_mut().for_each(|convoys| convoys.forget(id));
+        self.quay.unsynced.retain(|(_, signed)| signed.votes.iter().all(|(of, _)| *of != id));
+    }
+
+    pub(super) fn convoys_due(&self) -> Option<Instant> {
+        let convoys = self.tools.convoys.as_ref()?;
+        let is_due = convoys.has_errands() || !self.quay.own_signals.is_empty();
+        self.launcher.harbor.started.checked_add(if is_due { Duration::ZERO } else { convoys.deadline() })
+    }
+
+    /// A convoy is passed on before it is executed.
+    pub(super) fn run_convoys(&mut self) {
+        self.run_errands();
+        let (Some(convoys), now) = (&mut self.tools.convoys, read_clocks(self.launcher.harbor.started)) else { return };
+        let fleet = &mut Residents(&mut self.residents);
+        for signal in self.quay.own_signals.drain(..) {
+            convoys.receive(fleet, self.launcher.shared.identity, signal, now);
+        }
+        if convoys.deadline() <= now.monotonic {
+            convoys.tick(fleet, now);
+        }
+        self.run_errands();
+    }
+
+    fn run_errands(&mut self) {
+        let Some(errands) = self.tools.convoys.as_mut().filter(|it| it.has_errands()).map(Convoys::errands) else {
+            return;
+        };
+        errands.sends.into_iter().for_each(|(to, signal)| self.send_signal(to, signal));
+        self.tools.links.flush();
+        errands.turns.into_iter().for_each(|id| self.call(id, None));
+        for signed in errands.signed {
+            let ticket = |(id, _): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync());
+            let Some(tickets) = signed.votes.iter().map(ticket).collect() else { continue };
+            signed.votes.iter().for_each(|(id, _)| self.call(*id, None));
+            self.quay.unsynced.push_back((tickets, signed));
+        }
+    }
+
+    /// Sends the signatures whose votes are all synced. A log is written only in a visit, after the replica's outputs.
+    pub(super) fn release_signed(&mut self) -> Result<()> {
+        let is_synced = |(tickets, signed): &mut (Vec<Ticket>, Signed)| {
+            signed.votes.iter().zip(tickets).all(|((id, _), ticket)| self.residents[id].partition.is_synced(*ticket))
+        };
+        let ready = Vec::from_iter(std::iter::from_fn(|| self.quay.unsynced.pop_front_if(is_synced)));
+        for (_, Signed { votes, sends }) in ready {
+            for (id, vote) in &votes {
+                self.residents.get_mut(id).into_iter().try_for_each(|resident| resident.partition.note_vote(vote))?;
+            }
+            sends.into_iter().for_each(|(to, signal)| self.send_signal(vec![to], signal));
+            self.tools.links.flush();
+        }
+        Ok(())
+    }
+
+    fn send_signal(&mut self, mut to: Vec<Identity>, signal: Signal) {
+        let shared = &self.launcher.shared;
+        let is_for_me = to.extract_if(.., |peer| *peer == shared.identity).count() > 0;
+        if !to.is_empty() {
+            shared.metrics.kinds.count_messages((&signal).into(), to.len());
+            let frame = Bytes::from(encode(&(MARK, &signal)));
+            to.into_iter().for_each(|peer| self.tools.links.endpoint.send(peer, frame.clone()));
+        }
+        self.quay.own_signals.extend(is_for_me.then_some(signal));
+    }
+}
