@@ -59,3 +59,5 @@ The room for outcomes is now given back, the tables aren't doubled, and the hist
 ## Shared pools
 
 Each pool with a rule had an entry and a policy of its own in a hash trie, about 200 bytes, and `shared` is a rule. The trie's last level is now a page of 64 pointers, and equal policies in a page are one. That is about 11 bytes a pool where neighbours are alike. The bytes that a side counts for are as before, since blocks depend on them.
+
+With four million pools a validator had 452 MB once they were stocked, and 597 MB three seconds after they were shared. The figure for 0.5.0 is 1,262, and the aim was 550. That is one run of a development build on six cores.

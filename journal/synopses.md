@@ -16,7 +16,7 @@
 
 ## What it gains
 
-The set-up is that of [the round of reads](one-round-of-reads.md#what-it-gains), so times are inflated and each is the mean of one run. Both columns after the first are of debug builds with `opt-level = 1`, and already have that round. **Synopses have yet to be measured at 2,000 partitions, or in an optimized build.**
+The set-up is that of [the round of reads](one-round-of-reads.md#what-it-gains), so times are inflated and each is the mean of one run. Both columns after the first are of debug builds with `opt-level = 1`, and already have that round. One later run at 2,000 partitions, of a debug build on unpinned cores, gave 4.2 ms for a `local` lookup, 80 for a `latest` one, 8.5 for a `local` page, 60 for a `latest` one, 35 for the first 100 changes and 600 for the first 1,024. Twenty pages had all 2,000 bookings once. An optimized build has yet to be measured.
 
 | A gateway's CPU in ms, and its wake-ups | 0.5.0, optimized, 2,000 partitions | Without synopses, 4 | With them, 300 |
 |---|--:|--:|--:|

@@ -275,6 +275,10 @@ impl<H: Hook> Launcher<H> {
 
     /// Has a partition that its worker has let go closed, and opened again if it is wanted.
     pub fn retire(self: &Arc<Self>, partition: Box<Partition<H>>) {
+        self.close(partition, true);
+    }
+
+    pub fn close(self: &Arc<Self>, partition: Box<Partition<H>>, may_reopen: bool) {
         let (launcher, id) = (self.clone(), partition.id());
         let pool = if self.porch(id).is_none() { &self.pools.urgent } else { &self.pools.openers };
         pool.run(move || {
@@ -285,7 +289,7 @@ impl<H: Hook> Launcher<H> {
             launcher.sides.lock().note_closing(id);
             lock(&launcher.started).remove(&id);
             // It may be due to open again, or the validator may have joined just as the probation ran out.
-            if launcher.is_wanted(id) {
+            if may_reopen && launcher.is_wanted(id) {
                 launcher.start(id, Birth::Unknown)?;
                 launcher.open_door(id);
             }

@@ -137,7 +137,7 @@ impl World {
         };
         let suitable: Vec<_> = self.partitions_of(ledger).into_iter().filter(suits).collect();
         // In a wide network, the Byzantine ledger may be no partner of this one.
-        if suitable.is_empty() {
+        if suitable.is_empty() && self.network.ledgers().len() > 4 {
             return Ok(());
         }
         let (partition, home) = (self.dice.pick(&suitable), self.network.base_chain(ledger));

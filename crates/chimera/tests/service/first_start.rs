@@ -160,7 +160,7 @@ fn hosts_that_are_set_up_again_with_copies_of_their_passes_count_as_old_disks() 
 fn upgrade_from(site: &mut Site, folder: &str) {
     std::fs::remove_dir_all(site.path("data/a")).unwrap();
     copy(site, folder, "data/a");
-    let label = site.read("data/a/node.toml").replace("format = 3", "format = 1");
+    let label = format!("format = 1\n{}", site.read("data/a/node.toml").split_once('\n').unwrap().1);
     site.write("data/a/node.toml", label.split("check =").next().unwrap());
     site.write("a.log", "");
     site.start("a");

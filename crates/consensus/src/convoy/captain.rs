@@ -280,7 +280,7 @@ impl Captain {
             self.blame_aggregators(turn, voyage, &heard);
         }
         if lists.keys().all(|&set| summing.has_sum(kind, set)) {
-            self.sent.extend((kind == Kind::OneB).then(|| (head.id, Sent { rounds: 1, ..sent })));
+            self.sent.extend((kind == Kind::OneB).then_some((head.id, Sent { rounds: 1, ..sent })));
             return;
         }
         let absent = turnouts.iter().filter(|(_, turnout)| !turnout.is_present());

@@ -171,7 +171,7 @@ mod tests {
     use crate::testing::{peer, secret};
 
     fn set(ledger: u8) -> SetId {
-        SetId { ledger: ledger.into(), epoch: 0 }
+        SetId { ledger, epoch: 0 }
     }
 
     /// Set 0 is the anchor. Set 1 is in the first two of its four partitions.
@@ -189,7 +189,7 @@ mod tests {
         let (id, aggregators) = (ConvoyId { captain: peer(0), number: 1 }, vec![peer(0)]);
         let head = Head { id, anchor: set(0), aggregators, first_vote: Kind::TwoA, patience_ms: 100 };
         let cargo = (0..).zip([&[1][..], &[1, 2], &[2], &[3]]).map(cargo).map(Arc::new).collect();
-        Manifest::seal(head, cargo, Scheme::Simulated, &secret(0))
+        Manifest::seal(head, cargo, Scheme::Simulated, secret(0))
     }
 
     #[test]

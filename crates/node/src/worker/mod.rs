@@ -188,7 +188,8 @@ impl<H: Hook> Drop for Worker<H> {
         self.launcher.shared.shutdown.wake_at_end(self.trunk, None);
         // After a panic, a replica's state is unknown.
         let residents = std::mem::take(&mut self.residents).into_values().filter(|_| !std::thread::panicking());
-        residents.for_each(|resident| self.launcher.retire(resident.partition));
+        // The process is ending. A failure to open one again would hide why.
+        residents.for_each(|resident| self.launcher.close(resident.partition, false));
     }
 }
 

@@ -135,6 +135,7 @@ fn a_pulled_room_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
     close(&net, "rail", partition);
     let (manifest, control) = (net.manifest(), net.control());
     let desk = (&manifest.operator_gateways["hotel"].url, &manifest.operator_tokens["hotel"]);
+    let mut served = 0;
     // Without the wait, a refusal races the room's arrival.
     for night in (0..12).map(|night| format!("night {night}")) {
         share(&net, &night, "0", "hotel");
@@ -153,7 +154,9 @@ fn a_pulled_room_that_is_on_its_way_out_of_a_closed_partition_is_waited_for() {
         let answer = said(&net, "marketplace", mine);
         // On a busy machine the move may come late, and a booking waits only so long for its own recall.
         assert!(answer == "committed" || began.elapsed().as_secs() >= 3, "{night}: {answer}");
+        served += usize::from(answer == "committed");
     }
+    assert!(served > 0);
 }
 
 #[test]
