@@ -1,4 +1,4 @@
-//! Lets tests that start a whole network share the machine: one runs at a time for every four cores.
+//! Lets tests that start a whole network share the machine: one runs at a time for every few cores.
 
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -6,6 +6,7 @@ use std::sync::{Condvar, Mutex};
 use std::thread::{self, ThreadId};
 
 const CORES_PER_NETWORK: usize = 4;
+const CORES_PER_IDLE_NETWORK: usize = 2;
 const UNPOISONED: &str = "nothing panics while it counts";
 
 /// The test that runs each network.
@@ -22,7 +23,16 @@ pub struct Turn {
 impl Turn {
     /// Waits until the machine has room. A test that has a turn gets another at once, or it could wait for itself.
     pub fn take() -> Turn {
-        let room = thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_NETWORK);
+        Turn::of(CORES_PER_NETWORK)
+    }
+
+    /// The same for a few processes that carry no load, and whose test mostly waits.
+    pub fn take_idle() -> Turn {
+        Turn::of(CORES_PER_IDLE_NETWORK)
+    }
+
+    fn of(cores: usize) -> Turn {
+        let room = thread::available_parallelism().map_or(1, usize::from).div_ceil(cores);
         let (running, test) = (RUNNING.lock().expect(UNPOISONED), thread::current().id());
         let is_full = |running: &mut Vec<ThreadId>| running.len() >= room && !running.contains(&test);
         ENDED.wait_while(running, is_full).expect(UNPOISONED).push(test);
@@ -41,6 +51,6 @@ impl Drop for Turn {
         let mut running = RUNNING.lock().expect(UNPOISONED);
         let place = running.iter().position(|test| *test == self.test).expect("a turn is counted");
         running.swap_remove(place);
-        ENDED.notify_one();
+        ENDED.notify_all();
     }
 }

@@ -42,7 +42,7 @@ impl Site {
 
     /// The same for any ledgers. Commas separate those, and the weights.
     pub fn generate_for(ledgers: &str, validators: &[(&str, String)]) -> Site {
-        let _turn = Turn::take();
+        let _turn = Turn::take_idle();
         let host = _turn.host();
         let home = tempfile::tempdir().unwrap();
         let rows: String = validators.iter().map(|(name, weights)| format!("{name},eu,{host},{weights}\n")).collect();

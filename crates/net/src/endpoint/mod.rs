@@ -63,6 +63,8 @@ pub struct Traffic {
     pub frames_received: u64,
     pub bytes_received: u64,
     pub downs: u64,
+    /// The connections on which a peer has stated its version.
+    pub greetings: u64,
     /// Whole UDP payloads, with spares, repairs and acknowledgements.
     pub datagram_bytes_sent: u64,
     pub repairs: Repairs,

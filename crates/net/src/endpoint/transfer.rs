@@ -107,6 +107,7 @@ impl Endpoint {
             let greeting =
                 if let Record::Bulk(bytes) = self.records.remove(0).0 { Greeting::decode(&bytes) } else { None };
             connection.greeting = Some(greeting.ok_or_else(|| io::Error::other("its greeting is malformed"))?);
+            self.traffic.greetings += 1;
             self.greeted(token, identity);
         }
         let Some((connection, peer)) = self.connections.get_mut(&token).zip(self.peers.get_mut(&identity)) else {

@@ -72,6 +72,9 @@ impl<H: Hook> Worker<H> {
         while self.housekeeping.next_rest().is_some_and(|due| due <= now) {
             self.rest_next();
         }
+        if self.tools.links.endpoint.traffic().greetings > self.housekeeping.counted.greetings {
+            self.count_links();
+        }
         if now >= self.housekeeping.census_at {
             self.housekeeping.census_at = now + CENSUS_PERIOD;
             self.count_links();
