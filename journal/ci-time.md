@@ -41,3 +41,13 @@ That database was in a scratch folder, and never read again. Without it, three s
 
 Two tests of `overlap` assurance must win a race against a slow validator, and try again if they lose. Each try began its keys anew, so it repeated a booking that was committed by then, and
 lost again. That failed 2 runs of 18 under load. With a new key for each attempt, 48 of 48 passed.
+
+## A second pass
+
+The checks had grown to 28 minutes, and a release build took nine.
+
+- The `quick` profile has no link-time optimization, 16 units of code and no debug information. From nothing it built the program in 119 and 122 s on 32 idle cores.
+- The known issues' scripts and their release build left `.ci/run`, since they decided nothing.
+- The program's 16 test programs became one, and the node's eight another. Under a load average of 100 to 360 the 16 had taken about 1,000 s one after another. As one they took 265 s beside the other jobs.
+- The service tests then took 435 s with eight networks at a time, on about four cores. Their networks are idle, so 16 now run at once.
+- The simulator's seeds take 150 s with no core idle, and building the tests takes 230 s, most of it one chain from `consensus` to the program.
