@@ -6,7 +6,7 @@ With many ledgers nearly every bundle has two or three blocks of its own, and [e
 messages, wake-ups and syncs. Blocks can't be merged, since each partition has its own voters. So all but their execution has to be paid once for each
 leader and beat. [Lists](listed-votes.md) let one signature count as many votes. This page is about the engine that makes and counts those lists.
 
-**It is switched off**, by `BEAT` in `crates/types/src/list.rs`. Scenarios run it on real replicas in `consensus/tests/scenarios/convoys`, whatever that says.
+**It is switched off**, by `BEAT` in `crates/types/src/list.rs`. The engine is `consensus/src/convoy`, and a node drives it in `worker/convoys.rs`. Scenarios run it on real replicas in `consensus/tests/scenarios/convoys`, whatever that says.
 
 ## What it gains
 
@@ -24,7 +24,39 @@ are for each block, of all processes together, over five seconds of bundles that
 Five anchors share these blocks, so even the last row's convoys have only five leaves on average. Signatures and messages level off once every list has a
 leaf in every beat. The beat adds up to its own length to a wait. These counts were taken before reads and upkeep had their present forms.
 
-MEASURED
+### On real processes
+
+**As it stands it saves a quarter of the CPU, and raises the prompt rate of twelve ledgers from 75 bundles a second to about 100.** These are three runs of each in turn, of
+14ed9cc7 with the `quick` profile on 32 cores. Every history passed. Waits are p99s of popular / rare bundles in ms, over 12 s after 35 s of warming.
+
+```sh
+benchmarks/measure --network 12x40 --workload combinations --warm 35 --warm-rate 60 --rate 75 100 150 200 300 --seconds 12 \
+    --check --audit-after 0 --patience-ms 8000 --table --prompt popular=450 rare=700
+```
+
+| Offered | Off: waits | Cores | On, with a beat of 25 ms: waits | Cores |
+|--:|---|---|---|---|
+| 75 | 301 / 497, 391 / 619, 344 / 494 | 20, 22, 21 | 325 / 511, 370 / 566, 333 / 525 | 14, 18, 16 |
+| 100 | 908 / 1,499, 3,375 / 3,074, 1,710 / 2,068 | 23, 24, 25 | 342 / 567, 390 / 531, 380 / 842 | 17, 20, 19 |
+| 150 | 2,513 / 3,103, 6,570 / 6,648, 6,779 / 7,934 | 25, 24, 25 | 3,195 / 4,502, 885 / 1,148, 573 / 843 | 23, 25, 24 |
+| 200 | not run | | 135 commit, in both runs that got there | 24, 27 |
+
+The host took much CPU from the first run with convoys and from the second without. The median of popular bundles at 75 rose from 230 to 248 ms to 254 to 270.
+
+What stands in the way is that convoys are nearly empty at these rates, so signatures have hardly fallen. An earlier set of runs at 75 a second counted, for each bundle:
+
+| | Messages | BLS signatures made | Checked | Ed25519 checked |
+|---|--:|--:|--:|--:|
+| Off | 594 to 614 | 69 to 71 | 57 to 59 | 73 to 76 |
+| On | 446 to 450 | 71 | 54 to 56 | 60 |
+
+Nothing was profiled, so these remedies are guesses, in the order in which to try them:
+
+- A beat of 50 or 100 ms while CPU is short. At 100 bundles a second, all captains together have about three blocks in a beat of 25 ms.
+- A host signs each of its sets' lists, even if two have the same digest, as all do in a convoy of one. Those could share one signature and one sum.
+- A list of tips adds a third vote and a pairing for each of its sets, which a short list doesn't earn back.
+- Base chains still have their own votes and heartbeats, which are a quarter of all messages with convoys.
+- Gateways take about a core each, and the one worker of the busiest host and gateway runs for 60 to 70% of the time at the last rate. Helper threads are needed before 300.
 
 ## Decisions
 
@@ -57,7 +89,7 @@ to that very digest, under its own copy of the set. Going through the process's 
 ## What is left before it is switched on
 
 1. **The simulator must run it**, with the inventory, power cuts between two leaves, and a captain that hides a leaf or flaps. The scenarios have no unsynced writes.
-2. **The tests of real processes** haven't run with it, nor has any fault on real processes. Listed partitions lend their ballots too, so `tessera` must be timed.
+2. **The tests of real processes** haven't run with it, nor has any fault on real processes, so no test covers the node's driver. Listed partitions lend their ballots too, so `tessera` must be timed.
 3. **Aggregators keep no single votes.** So a double vote in a list makes no evidence, and a peer shows a restarted validator only the quorums that it is in. Rule 6's
    partial polkas aren't made either: a block that needs one waits for a term.
 4. **Signals pass no rate limiter**, and a faulty validator of an anchor can make a peer keep 1,024 slices for six seconds.
@@ -68,4 +100,5 @@ to that very digest, under its own copy of the set. Going through the process's 
 7. **A captain's blocks** have no window or throttle, and a fixed beat. It goes on listing a dark ledger's partitions, in a lane of their own.
 8. **Waste:** a node gives a replica a whole turn for each block, a verdict carries its decision although voters have verified that, terms travel apart from
    pulses, and a region's aggregator is the first of the base chain's order. Stage times and the count of blocks miss what travels in convoys.
-9. **Delete** lone blocks, the lobby, the common delay and the hashed workers.
+9. **The manual** needs lent ballots, and `privacy.md` must say that partners learn their anchor's term. In the simulator, the driver must call `World::judge_list` and `check_row_before`.
+10. **Delete** lone blocks, the lobby, the common delay and the hashed workers.
