@@ -51,3 +51,5 @@ The checks had grown to 28 minutes, and a release build took nine.
 - The program's 16 test programs became one, and the node's eight another. Under a load average of 100 to 360 the 16 had taken about 1,000 s one after another. As one they took 265 s beside the other jobs.
 - The service tests then took 435 s with eight networks at a time, on about four cores. Their networks are idle, so 16 now run at once.
 - The simulator's seeds take 150 s with no core idle, and building the tests takes 230 s, most of it one chain from `consensus` to the program.
+
+With all of this, one cold run on 32 cores passed in 1,123 s. Other light work shared the machine for parts of it. The tests' job is the longest; the next ended at 609 s.
