@@ -162,6 +162,13 @@ impl Manifest {
     }
 }
 
+impl Slice {
+    /// What validators of these sets are shown of any convoy that a captain cares to sign. The simulator's faulty ones use it.
+    pub fn sealed(head: Head, cargo: Vec<Arc<Cargo>>, scheme: Scheme, captain: &Secret, own: &[SetId]) -> Slice {
+        Manifest::seal(head, cargo, scheme, captain).slice(own)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use chimera_types::{Ballot, PartitionId, VoteSalt};
