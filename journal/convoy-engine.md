@@ -90,9 +90,8 @@ to that very digest, under its own copy of the set. Going through the process's 
 
 1. **The simulator must run it**, with the inventory, power cuts between two leaves, and a captain that hides a leaf or flaps. The scenarios have no unsynced writes.
 2. **The tests of real processes** haven't run with it, nor has any fault on real processes, so no test covers the node's driver. Listed partitions lend their ballots too, so `tessera` must be timed.
-3. **Aggregators keep no single votes.** So a double vote in a list makes no evidence, and a peer shows a restarted validator only the quorums that it is in. Rule 6's
-   partial polkas aren't made either: a block that needs one waits for a term.
-4. **Signals pass no rate limiter**, and a faulty validator of an anchor can make a peer keep 1,024 slices for six seconds.
+3. Evidence, the votes that peers show and rule 6 are [done](faulty-peers-in-convoys.md).
+4. So are the limits on signals.
 5. **A captain that is cut off** is replaced only when its base chain notices, which a dormant one does after 2.5 s. Convoys don't count as that chain's work yet, and nobody deposes a
    captain for starving a partition. That partition elects a leader of its own, lends again, and is starved again.
 6. **One worker has every shared partition**, and none moves to a thread of its own. A network that was killed with four journals must be opened with that in mind, since a damaged

@@ -195,15 +195,22 @@ impl Aggregator {
         tally.audit(statement, sets, &mut self.faulty).map(Signed::into_votes)
     }
 
-    /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
-    pub fn double_vote(&self, voter: &Identity, vote: &Vote, sets: &Sets) -> Option<Evidence> {
-        let this = &vote.statement;
-        let first = Statement { block: Hash::ZERO, ..this.clone() };
+    /// The tallies of 1b votes for other blocks in the ballot and at the height of this one.
+    fn rivals_of<'a>(&'a self, this: &'a Statement) -> impl Iterator<Item = (&'a Statement, &'a Tally)> {
+        let first = (!self.open.is_empty()).then(|| Statement { block: Hash::ZERO, ..this.clone() });
         let same_place =
             |other: &Statement| (other.kind, &other.ballot, other.height) == (Kind::OneB, &this.ballot, this.height);
-        let mut rivals =
-            self.open.range(first..).take_while(|(other, _)| same_place(other)).filter(|(other, _)| *other != this);
-        rivals.find_map(|(other, tally)| {
+        let from_there = first.into_iter().flat_map(|first| self.open.range(first..));
+        from_there.take_while(move |(other, _)| same_place(other)).filter(move |(other, _)| *other != this)
+    }
+
+    pub fn has_rival_of(&self, statement: &Statement) -> bool {
+        self.rivals_of(statement).next().is_some()
+    }
+
+    /// Unchecked proof that `voter` has also sent a 1b for another block at this place.
+    pub fn double_vote(&self, voter: &Identity, vote: &Vote, sets: &Sets) -> Option<Evidence> {
+        self.rivals_of(&vote.statement).find_map(|(other, tally)| {
             let member = tally.committee.index_of(voter)?;
             let other = Vote::new(other.clone(), tally.shares.get(&member)?.0);
             let offender = tally.committee.members()[member].card.vote_key;

@@ -5,6 +5,7 @@ mod archive;
 mod cargo;
 mod damage;
 mod dormancy;
+mod listed;
 mod loans;
 mod newcomers;
 mod reading;

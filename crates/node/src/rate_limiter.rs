@@ -46,6 +46,24 @@ impl Bucket {
     }
 }
 
+/// What a process knows a peer to be, in any of its partitions.
+#[derive(Clone, Copy)]
+pub(crate) enum Sender {
+    Validator,
+    Follower,
+    Unknown,
+}
+
+impl Sender {
+    pub fn of(is_validator: bool, is_known: bool) -> Sender {
+        match (is_validator, is_known) {
+            (true, _) => Sender::Validator,
+            (false, true) => Sender::Follower,
+            (false, false) => Sender::Unknown,
+        }
+    }
+}
+
 pub(crate) struct RateLimiter {
     debts: Debts,
     started: Instant,
@@ -147,6 +165,22 @@ impl RateLimiter {
         true
     }
 
+    /// Does the work that a signal of the convoy engine brings, unless its sender has had its share. Returns whether it did.
+    pub fn meter(&mut self, from: Identity, sender: Sender, work: impl FnOnce()) -> bool {
+        let buckets = match sender {
+            Sender::Validator => [Some(Bucket::Validator(from)), None],
+            Sender::Follower => [Some(Bucket::Peer(from)), None],
+            Sender::Unknown => [Some(Bucket::Peer(from)), Some(Bucket::UnknownPeers)],
+        };
+        if buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, self.round)) {
+            return false;
+        }
+        let before = cpu_time();
+        work();
+        self.debts.charge(buckets.into_iter().flatten(), cpu_time().saturating_sub(before), self.round);
+        true
+    }
+
     /// Returns whether the fetch is within the limit.
     fn count_fetch(&mut self, from: Identity, partition: PartitionId) -> bool {
         let count = self.fetches.entry((from, partition)).or_default();
@@ -219,6 +253,20 @@ mod tests {
             debts.is_overdrawn(peer, cpu_time)
         };
         assert_eq!([0, 1].map(is_shut_out), [true, false]);
+    }
+
+    #[test]
+    fn signals_are_dropped_once_their_sender_or_all_unknown_peers_have_had_their_share() {
+        let (mut limiter, peer) = (RateLimiter::new(), |number| Identity([number; 32]));
+        let spin = || {
+            let until = cpu_time() + BURST / 4;
+            while cpu_time() < until {}
+        };
+        let mut served =
+            |sender, peers: [u8; 8]| peers.into_iter().filter(|&it| limiter.meter(peer(it), sender, spin)).count();
+        assert!((1..=4).contains(&served(Sender::Validator, [1; 8])));
+        assert!((1..=4).contains(&served(Sender::Unknown, [2, 3, 4, 5, 6, 7, 8, 9])));
+        assert!(limiter.meter(peer(10), Sender::Follower, || {}));
     }
 
     #[test]

@@ -18,37 +18,38 @@
 //! | `manifest.rs`, `route.rs` | a convoy's lists, each validator's slice of them, and its aggregator |
 //! | `voyage.rs` | a validator's votes on one convoy, and the quorums that it takes from it |
 //! | `summing.rs` | an aggregator's sums |
+//! | `scrutiny.rs` | an aggregator's votes, for evidence and for restarted voters |
+//! | `berths.rs` | what a peer can make an engine keep, and for which signals it pays |
 //! | `following.rs` | a follower's deliveries |
 
+mod berths;
 mod captain;
 mod following;
 mod manifest;
 mod regroup;
 mod reigns;
 mod route;
+mod scrutiny;
 mod summing;
 mod voyage;
 mod wire;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{
-    Application, Disk, Hash, Identity, Kind, LedgerId, MacKeys, Network, PartitionId, Scheme, Secret, Vote,
-};
+use chimera_types::{Application, Disk, Hash, Identity, LedgerId, MacKeys, Network, PartitionId, Scheme, Secret, Vote};
 
+use self::berths::{Berths, EarlyShares};
+pub use self::berths::{CAPTAIN_BYTES_MAX, EARLY_BYTES_MAX, PRETENDER_BYTES_MAX};
 use self::captain::Captain;
 use self::manifest::Manifest;
 use self::reigns::Reigns;
+use self::scrutiny::Scrutiny;
 use self::voyage::Voyage;
 pub use self::wire::*;
 use crate::durations::MARGIN_MAX;
 use crate::{Now, Replica};
-
-/// What one captain can make a validator keep, and one voter an aggregator whose slice has yet to come.
-const VOYAGES_PER_CAPTAIN_MAX: usize = 1_024;
-const EARLY_SHARES_MAX: usize = 32;
 
 /// A process's replicas.
 pub trait Fleet {
@@ -155,7 +156,9 @@ pub struct Convoys {
     stirred: BTreeSet<ConvoyId>,
     /// Those that wait for a partition's replica.
     awaited: BTreeSet<(PartitionId, ConvoyId)>,
-    early: BTreeMap<Identity, VecDeque<(ConvoyId, Kind, Vec<ListShare>)>>,
+    berths: Berths,
+    early: EarlyShares,
+    scrutiny: Scrutiny,
     errands: Errands,
 }
 
@@ -168,8 +171,8 @@ impl Convoys {
         let (me, keys) =
             (secret.identity(), Keyring { scheme: network.scheme(), secret: secret.clone(), keys: BTreeMap::new() });
         let own = Own { network, secret, me, nonce, beat, round_trip_max, keys, faulty: BTreeSet::new() };
-        let (reigns, captain, voyages, stirred, awaited, early, errands) = Default::default();
-        Convoys { own, reigns, captain, voyages, stirred, awaited, early, errands }
+        let (reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands) = Default::default();
+        Convoys { own, reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands }
     }
 
     /// Takes a replica's news, and gives it its own. That may call for another turn of it, by [`Replica::wants_tick`].
@@ -184,6 +187,9 @@ impl Convoys {
         replica.review_loan(now);
         replica.follow_captain(anchorage.captain(), anchorage.term, now);
         self.captain.set_due(id, replica.cargo_due(), self.own.beat, now);
+        if replica.take_contest() {
+            self.scrutiny.contest(id, now.monotonic);
+        }
         let first = (id, ConvoyId { captain: Identity([0; _]), number: 0 });
         self.stirred.extend(self.awaited.range(first..).take_while(|(of, _)| *of == id).map(|&(_, convoy)| convoy));
     }
@@ -198,46 +204,79 @@ impl Convoys {
         self.reigns.forget(id);
     }
 
+    /// Whether a signal is part of the ordinary work on convoys, and can cost little unless it is real. A driver asks once
+    /// for each. It should hand the others to [`Convoys::receive_at_once`], and limit them by the time that takes.
+    pub fn is_routine(&mut self, fleet: &mut impl Fleet, from: Identity, signal: &Signal, now: Now) -> bool {
+        match signal {
+            Signal::Slice(Slice { head, .. }) => {
+                self.is_in_office(from, head) == Some(true) && self.berths.pace_slice(head.id, from, now.monotonic)
+            }
+            Signal::Shares { .. } => self.reigns.is_voter(&from),
+            Signal::Sums { convoy, .. } => self.berths.pace_sums(*convoy, from),
+            // A false decision counts against its sender, and a true one is news only once.
+            Signal::Delivery { parcels, .. } => {
+                let is_news = |it: &Parcel| fleet.visit(it.partition, |own| own.lacks_decision(&it.decision.statement));
+                self.reigns.is_voter(&from) && !parcels.iter().filter_map(is_news).any(|is_news| !is_news)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a peer is a validator of any partition that lends its ballots.
+    pub fn is_voter(&self, peer: &Identity) -> bool {
+        self.reigns.is_voter(peer)
+    }
+
+    /// Whether a convoy's captain is the anchor's present one. `None` unless both it and the sender are of the anchor.
+    fn is_in_office(&self, from: Identity, head: &Head) -> Option<bool> {
+        let anchorage = self.reigns.anchorages.get(&head.anchor).filter(|_| head.aggregators.contains(&from))?;
+        anchorage.placement.committee.index_of(&from).and(anchorage.placement.committee.index_of(&head.id.captain))?;
+        Some(anchorage.captain() == head.id.captain)
+    }
+
+    /// About how many bytes it keeps of peers' slices, and of shares that it can't count yet.
+    pub fn held_bytes(&self) -> usize {
+        self.berths.bytes() + self.early.bytes()
+    }
+
+    /// Like [`Convoys::receive`], but it leaves none of the signal's work to the next tick.
+    pub fn receive_at_once(&mut self, fleet: &mut impl Fleet, from: Identity, signal: Signal, now: Now) {
+        let others = std::mem::take(&mut self.stirred);
+        self.receive(fleet, from, signal, now);
+        self.advance_stirred(fleet, now);
+        self.stirred = others;
+    }
+
+    fn on_slice(&mut self, fleet: &mut impl Fleet, from: Identity, slice: Slice, now: Now) {
+        let (&Head { id, patience_ms, .. }, bytes) = (&slice.head, berths::weight(&slice));
+        if let Some(is_in_office) = self.is_in_office(from, &slice.head)
+            && u128::from(patience_ms) <= MARGIN_MAX.as_millis()
+            && !self.voyages.contains_key(&id)
+            && let Some(manifest) = Manifest::check(slice, self.own.scheme())
+        {
+            self.voyages.insert(id, Voyage::new(manifest, now.monotonic));
+            self.berths.admit(id, from, bytes, is_in_office).iter().for_each(|old| _ = self.voyages.remove(old));
+            let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
+            self.voyages.get_mut(&id).into_iter().for_each(|voyage| self.scrutiny.relay(turn, voyage, &mut self.early));
+            self.stirred.insert(id);
+        }
+    }
+
     /// Handles a signal from an authenticated peer. Anything wrong with it is ignored.
     pub fn receive(&mut self, fleet: &mut impl Fleet, from: Identity, signal: Signal, now: Now) {
         let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
         let (voyages, stirred) = (&mut self.voyages, &mut self.stirred);
         match signal {
-            Signal::Slice(slice) => {
-                let Head { id, anchor, patience_ms, .. } = slice.head;
-                let is_welcome = self.reigns.anchorages.get(&anchor).is_some_and(|it| {
-                    let committee = &it.placement.committee;
-                    committee.index_of(&from).is_some() && committee.index_of(&id.captain).is_some()
-                });
-                let of_captain = voyages.range(ConvoyId { number: 0, ..id }..=ConvoyId { number: u64::MAX, ..id });
-                if is_welcome
-                    && u128::from(patience_ms) <= MARGIN_MAX.as_millis()
-                    && !voyages.contains_key(&id)
-                    && of_captain.count() < VOYAGES_PER_CAPTAIN_MAX
-                    && let Some(manifest) = Manifest::check(slice, turn.own.scheme())
-                {
-                    let voyage = voyages.entry(id).or_insert(Voyage::new(manifest, now.monotonic));
-                    voyage.relay(turn);
-                    for (&voter, early) in &mut self.early {
-                        while let Some((_, kind, shares)) =
-                            early.iter().position(|it| it.0 == id).and_then(|at| early.remove(at))
-                        {
-                            voyage.on_shares(turn.own, voter, kind, shares);
-                        }
+            _ if !signal.is_in_form() => {}
+            Signal::Slice(slice) => self.on_slice(fleet, from, slice, now),
+            Signal::Shares { convoy, kind, shares } if self.reigns.is_voter(&from) => {
+                match voyages.get_mut(&convoy).filter(|voyage| voyage.summing.is_some()) {
+                    Some(voyage) => {
+                        stirred.extend(self.scrutiny.count(turn, voyage, from, kind, shares).then_some(convoy))
                     }
-                    stirred.insert(id);
+                    None => self.early.keep(convoy, from, kind, shares),
                 }
             }
-            Signal::Shares { convoy, kind, shares } if self.reigns.is_voter(&from) => match voyages.get_mut(&convoy) {
-                Some(voyage) => {
-                    stirred.extend(voyage.on_shares(turn.own, from, kind, shares).then_some(convoy));
-                }
-                None => {
-                    let early = self.early.entry(from).or_default();
-                    early.truncate(EARLY_SHARES_MAX - 1);
-                    early.push_front((convoy, kind, shares));
-                }
-            },
             Signal::Shares { .. } => {}
             Signal::Sums { convoy, kind, sums } => {
                 voyages.get_mut(&convoy).into_iter().for_each(|voyage| voyage.on_sums(from, kind, &sums));
@@ -284,15 +323,25 @@ impl Convoys {
         }
         let is_due = |voyage: &Voyage| voyage.deadline.is_some_and(|at| now.monotonic >= at);
         self.stirred.extend(self.voyages.iter().filter(|(_, voyage)| is_due(voyage)).map(|(id, _)| id));
+        self.advance_stirred(fleet, now);
+        let ended = self.voyages.extract_if(.., |_, voyage| now.monotonic >= voyage.ends_at());
+        ended.for_each(|(id, _)| self.berths.release(id));
+        self.scrutiny.sweep(now.monotonic);
+    }
+
+    fn advance_stirred(&mut self, fleet: &mut impl Fleet, now: Now) {
+        let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
         let stirred = std::mem::take(&mut self.stirred);
-        self.awaited.retain(|(_, id)| !stirred.contains(id) && self.voyages.contains_key(id));
+        if !stirred.is_empty() {
+            self.awaited.retain(|(_, id)| !stirred.contains(id) && self.voyages.contains_key(id));
+        }
         for id in stirred {
             let Some(voyage) = self.voyages.get_mut(&id) else { continue };
+            self.scrutiny.relay(turn, voyage, &mut self.early);
             voyage.advance(turn);
             self.captain.on_votes(voyage, now.monotonic);
             self.awaited.extend(voyage.awaited().map(|partition| (partition, id)));
         }
-        self.voyages.retain(|_, voyage| now.monotonic < voyage.ends_at());
     }
 
     pub fn has_errands(&self) -> bool {

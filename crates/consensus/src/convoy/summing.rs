@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chimera_types::{Committee, Hash, Identity, Kind, Mac, Scheme, SetId, Share, Signers};
 
@@ -13,6 +14,7 @@ use super::route::Route;
 use super::wire::{ConvoyId, ListShare, Signal, Sum};
 use super::{Errands, Own};
 use crate::aggregator::bad_signers;
+use crate::gossip::Sheet;
 
 struct Tally {
     committee: Arc<Committee>,
@@ -50,6 +52,8 @@ pub(super) struct Summing {
     groups: Vec<Group>,
     audiences: BTreeMap<SetId, Vec<Identity>>,
     tallies: BTreeMap<(Kind, SetId), Tally>,
+    /// Each list's shares again, for its leaves' replicas.
+    pub sheets: BTreeMap<SetId, Arc<[Sheet]>>,
 }
 
 impl Summing {
@@ -88,23 +92,34 @@ impl Summing {
         }
         let listed = manifest.lists.keys().filter(|_| head.first_vote == Kind::OneB);
         let audiences = listed.map(|&set| (set, Vec::from_iter(route.audiences(set).swap_remove(place)))).collect();
-        Summing { id: head.id, groups, audiences, tallies }
+        let rosters = manifest.lists.iter().filter_map(|(&set, list)| Some((set, &list.roster.as_ref()?.committee)));
+        let sheets = rosters.map(|(set, voters)| (set, kinds().map(|kind| Sheet::new(voters.clone(), kind)).collect()));
+        Summing { id: head.id, groups, audiences, tallies, sheets: sheets.collect() }
     }
 
-    /// Returns whether that completes a sum.
-    pub fn count(&mut self, own: &Own, from: Identity, kind: Kind, shares: Vec<ListShare>) -> bool {
-        let mut is_news = false;
+    /// Returns whether any share is new, and whether that completes a sum.
+    pub fn count(
+        &mut self,
+        own: &Own,
+        from: Identity,
+        kind: Kind,
+        shares: Vec<ListShare>,
+        now: Duration,
+    ) -> (bool, bool) {
+        let (mut is_first, mut is_news) = (false, false);
         for ListShare { set, digest, share, macs } in shares.into_iter().filter(|_| !own.faulty.contains(&from)) {
             let audience = self.audience_size(kind, set);
             if let Some(tally) = self.tallies.get_mut(&(kind, set)).filter(|tally| tally.digest == digest)
-                && let Some(seat) = tally.committee.index_of(&from)
+                && let Some(seat) = tally.committee.index_of(&from).filter(|seat| !tally.shares.contains_key(seat))
             {
                 let macs = if macs.len() == audience { macs } else { Vec::new() };
-                tally.shares.entry(seat).or_insert((share, macs));
+                self.sheets[&set].iter().for_each(|sheet| sheet.sign(kind, seat, share, now));
+                tally.shares.insert(seat, (share, macs));
+                is_first = true;
                 is_news |= tally.add_up(own.scheme(), set, audience).is_some();
             }
         }
-        is_news
+        (is_first, is_news)
     }
 
     fn audience_size(&self, kind: Kind, set: SetId) -> usize {

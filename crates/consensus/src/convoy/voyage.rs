@@ -42,8 +42,6 @@ pub(super) struct Voyage {
     pub manifest: Manifest,
     pub arrived_at: Duration,
     pub summing: Option<Summing>,
-    /// The shares that came before this aggregator could count them.
-    early: BTreeMap<(Identity, Kind), Vec<ListShare>>,
     is_loaded: Vec<bool>,
     rounds: Vec<Round>,
     /// When it must be advanced although nothing has come.
@@ -71,7 +69,6 @@ impl Voyage {
             manifest,
             arrived_at: now,
             summing: None,
-            early: BTreeMap::new(),
             deadline: Some(now),
         }
     }
@@ -117,20 +114,8 @@ impl Voyage {
             && lists.values().all(|list| list.is_whole() && (has_waited || list.roster.is_some()))
             && let Some(route) = Route::of(&self.manifest, &turn.own.network)
         {
-            let summing = self.summing.insert(Summing::begin(&self.manifest, &route, place, turn.errands));
-            for ((from, kind), shares) in std::mem::take(&mut self.early) {
-                summing.count(turn.own, from, kind, shares);
-            }
+            self.summing = Some(Summing::begin(&self.manifest, &route, place, turn.errands));
         }
-    }
-
-    /// Returns whether they have completed a sum.
-    pub fn on_shares(&mut self, own: &Own, from: Identity, kind: Kind, shares: Vec<ListShare>) -> bool {
-        let Some(summing) = &mut self.summing else {
-            self.early.extend(self.manifest.head.aggregators.contains(&own.me).then_some(((from, kind), shares)));
-            return false;
-        };
-        summing.count(own, from, kind, shares)
     }
 
     /// A later sum replaces one that was spoiled.
@@ -163,7 +148,6 @@ impl Voyage {
 
     /// Does all that has become possible.
     pub fn advance(&mut self, turn: &mut Turn<impl Fleet>) {
-        self.relay(turn);
         if let Some(summing) = &mut self.summing {
             self.rounds
                 .iter()

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{
-    Aggregate, Ballot, Block, Hash, Height, Identity, Kind, LedgerId, Mac, PartitionId, Quorum, SetId, Share,
-    Signature, Signers, Statement, VoteSalt,
+    Aggregate, Ballot, Block, Hash, Height, Identity, Kind, LEDGERS_PER_PARTITION_MAX, LIST_LEAVES_MAX, LedgerId, Mac,
+    PartitionId, Quorum, SetId, Share, Signature, Signers, Statement, VALIDATORS_PER_LEDGER_MAX, VoteSalt,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -54,6 +54,22 @@ pub enum Signal {
         term: u32,
         votes: Vec<(PartitionId, Statement)>,
     },
+}
+
+impl Signal {
+    /// Whether no part that an engine keeps is longer than a real one can be. Slices and early shares are weighed instead.
+    pub(super) fn is_in_form(&self) -> bool {
+        let fits = |signers: &Signers, most: usize| signers.0.len() <= most.div_ceil(8);
+        match self {
+            Signal::Shares { kind, .. } => matches!(kind, Kind::OneB | Kind::TwoA),
+            Signal::Sums { sums, .. } => sums.iter().all(|(sum, _)| fits(&sum.signers, VALIDATORS_PER_LEDGER_MAX)),
+            Signal::Lacks { lists, .. } => lists.iter().all(|(_, leaves)| fits(leaves, LIST_LEAVES_MAX)),
+            Signal::Report { votes, .. } => {
+                votes.iter().all(|(_, it)| it.ballot.sets.len() <= LEDGERS_PER_PARTITION_MAX)
+            }
+            _ => true,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! Keeps replicas in touch: statuses, the news of handovers, and subscriptions.
 
+mod listed;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,8 @@ use std::time::Duration;
 
 use chimera_types::{Application, Hash, Identity, Kind, LEDGERS_PER_PARTITION_MAX, LedgerId, Quorum, Vote};
 
+use self::listed::ListedVotes;
+pub(crate) use self::listed::{Leaf, Sheet};
 pub(crate) use self::subscriptions::Subscriptions;
 use crate::context::Context;
 use crate::durations::{PROBE_INTERVAL, PROMPT_INTERVAL, WAKING};
@@ -31,7 +34,8 @@ pub(crate) struct Gossip {
     /// When each was last sent a status that it hadn't asked for.
     prompted_at: BTreeMap<Identity, Duration>,
     /// Each is shown its own, so that it can tell whether its log is old.
-    last_votes: BTreeMap<Identity, Vote>,
+    last_votes: BTreeMap<Identity, (Duration, Vote)>,
+    pub listed: ListedVotes,
 }
 
 /// What a status is made from, and where it goes.
@@ -61,13 +65,14 @@ pub(crate) fn show_lines_if_estranged(cx: &Context, outbox: &mut Outbox, peer: I
 }
 
 impl Gossip {
-    pub fn on_vote(&mut self, from: Identity, vote: Vote) {
-        self.last_votes.insert(from, vote);
+    pub fn on_vote(&mut self, from: Identity, vote: Vote, now: Duration) {
+        self.last_votes.insert(from, (now, vote));
     }
 
     pub fn forget(&mut self, peer: &Identity) {
         self.prompted_at.remove(peer);
         self.last_votes.remove(peer);
+        self.listed.forget(peer);
     }
 
     pub fn send_status(&self, around: &mut Surroundings, to: impl IntoIterator<Item = Identity>, reply: bool) {
@@ -82,7 +87,8 @@ impl Gossip {
         let others = snapshots.newest_quorum().into_iter().chain(chain.overlap_quorums(cx.sets()));
         let quorums = distinct(highest_quorums(cx, chain, pacemaker).chain(others));
         for peer in to.into_iter().filter(|peer| *peer != cx.me).collect::<BTreeSet<_>>() {
-            let your_vote = self.last_votes.get(&peer).cloned();
+            let votes = self.last_votes.get(&peer).cloned().into_iter().chain(self.listed.last_of(&peer));
+            let your_vote = votes.max_by_key(|(at, _)| *at).map(|(_, vote)| vote);
             let quorums = if followers.knows(cx, around.app, &peer) { quorums.clone() } else { Vec::new() };
             let status = Status { reply, sides: sides.clone(), quorums, your_vote };
             around.outbox.send([peer], Message::Status(Box::new(status)));

@@ -1,6 +1,6 @@
 //! Takes in votes, and acts on what they add up to.
 
-use chimera_types::{Disk, Identity, Kind, Mac, Quorum, Statement, Vote};
+use chimera_types::{Disk, Evidence, Identity, Kind, Mac, Quorum, Statement, Vote};
 
 use super::deciding::deciding;
 use super::gathering::{Sum, gathering};
@@ -49,8 +49,26 @@ impl<D: Disk> Counting<'_, D> {
         }
         if matches!(kind, Kind::OneB | Kind::TwoA) {
             self.proposer.on_vote(self.cx, &from, statement);
-            self.gossip.on_vote(from, vote);
+            if *kind == Kind::OneB && self.gossip.listed.has_rival_of(statement) {
+                self.gossip.listed.is_contested = true;
+                self.review_listed(from, statement);
+            }
+            self.gossip.on_vote(from, vote, self.cx.now.monotonic);
         }
+    }
+
+    /// Returns whether that catches the voter with two 1b votes in this place, of which one or both were in lists.
+    pub fn review_listed(&mut self, voter: Identity, statement: &Statement) -> bool {
+        let (listed, sets) = (Vec::from_iter(self.gossip.listed.one_bs_beside(&voter, statement)), self.cx.sets());
+        let Some(first) = listed.first() else { return false };
+        let in_lists = || {
+            let (other, voters) =
+                (listed.iter().find(|it| it.statement != first.statement)?, sets.voters_on(statement).ok()?);
+            let offender = voters.members()[voters.index_of(&voter)?].card.vote_key;
+            Some(Evidence { partition: sets.partition(), offender, votes: [first.clone(), other.clone()] })
+        };
+        let evidence = in_lists().or_else(|| self.aggregator.double_vote(&voter, first, sets));
+        evidence.is_some_and(|evidence| gathering!(self).accuse(voter, evidence))
     }
 
     fn pass_on(&mut self, sum: &Authenticated) {

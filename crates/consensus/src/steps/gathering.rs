@@ -4,7 +4,7 @@
 //! without a pairing. Validators believe a polka for its MACs and followers verify a decision themselves. The aggregator
 //! *audits* a sum, which finds any voter with a bad signature, when a receiver says that it is spoiled.
 
-use chimera_types::{Hash, Identity, Kind, LedgerId, Mac, Quorum, Statement, Vote};
+use chimera_types::{Evidence, Hash, Identity, Kind, LedgerId, Mac, Quorum, Statement, Vote};
 
 use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
@@ -54,12 +54,9 @@ impl Gathering<'_> {
     pub fn count(&mut self, from: Identity, vote: &Vote, macs: Vec<Mac>) -> Sum {
         let (Facts { cx, chain, pacemaker, .. }, statement) = (self.facts, &vote.statement);
         if statement.kind == Kind::OneB
-            && !self.penalties.is_caught(&from)
             && let Some(evidence) = self.aggregator.double_vote(&from, vote, cx.sets())
-            && self.penalties.check(cx, from, || evidence.verify(&cx.config.network).then_some(())).is_some()
         {
-            self.penalties.on_double_vote(from);
-            self.outbox.emit(Output::Evidence(evidence.into()));
+            self.accuse(from, evidence);
         }
         let is_whole = |macs: &Vec<_>| !macs.is_empty() && Some(macs.len()) == authenticators::expected(cx, statement);
         if !self.aggregator.add(from, vote, Some(macs).filter(is_whole), cx.sets(), cx.now.monotonic) {
@@ -77,6 +74,18 @@ impl Gathering<'_> {
             return Sum::Useless;
         }
         self.aggregator.audit(statement, cx.sets()).map_or(Sum::Useless, Sum::Audited)
+    }
+
+    /// Reports two votes that came from one voter, if they are real and its first offence. Returns whether it did.
+    pub fn accuse(&mut self, voter: Identity, evidence: Evidence) -> bool {
+        let cx = self.facts.cx;
+        let is_caught = !self.penalties.is_caught(&voter)
+            && self.penalties.check(cx, voter, || evidence.verify(&cx.config.network).then_some(())).is_some();
+        if is_caught {
+            self.penalties.on_double_vote(voter);
+            self.outbox.emit(Output::Evidence(evidence.into()));
+        }
+        is_caught
     }
 
     /// Has a sum that was passed on audited, if it is a polka that is drawn or a decision that this replica `needs` now.

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::{Porch, Resident, Worker};
 use crate::launcher::Launcher;
 use crate::partition::read_clocks;
+use crate::rate_limiter::Sender;
 use crate::{Hook, Replica, random};
 
 /// No tag begins with it.
@@ -68,9 +69,16 @@ impl<H: Hook> Worker<H> {
     pub(super) fn take_signal(&mut self, from: Identity, frame: &Bytes) -> bool {
         let (Some(convoys), [MARK, signal @ ..]) = (&mut self.tools.convoys, &frame[..]) else { return false };
         let now = read_clocks(self.launcher.harbor.started);
+        let (fleet, totals) = (&mut Residents(&mut self.residents), &self.launcher.shared.metrics.totals);
         match borsh::from_slice(signal) {
-            Ok(signal) => convoys.receive(&mut Residents(&mut self.residents), from, signal, now),
-            Err(_) => _ = self.launcher.shared.metrics.totals.peer_messages_malformed.inc(),
+            Ok(signal) if convoys.is_routine(fleet, from, &signal, now) => convoys.receive(fleet, from, signal, now),
+            Ok(signal) => {
+                let sender = Sender::of(convoys.is_voter(&from), self.tools.links.endpoint.knows(&from));
+                if !self.tools.rate_limiter.meter(from, sender, || convoys.receive_at_once(fleet, from, signal, now)) {
+                    totals.peer_messages_dropped.inc();
+                }
+            }
+            Err(_) => _ = totals.peer_messages_malformed.inc(),
         }
         true
     }

@@ -67,6 +67,10 @@ pub struct Sea {
     pub notes: Vec<(usize, PartitionId, Note)>,
     pub counts: Counts,
     pub traffic: BTreeMap<&'static str, u64>,
+    /// How many signals of each kind their senders would have paid for.
+    pub charged: BTreeMap<&'static str, u64>,
+    /// It is all sound, and against the twins' key.
+    pub evidence: Vec<Arc<Evidence>>,
     pub disks: BTreeMap<(usize, PartitionId), MemoryDisk>,
     /// Each packet is held back for up to this long, so that they pass each other.
     pub jitter_ms: u64,
@@ -117,6 +121,8 @@ impl Sea {
             notes: Vec::new(),
             counts: Counts::default(),
             traffic: BTreeMap::new(),
+            charged: BTreeMap::new(),
+            evidence: Vec::new(),
             disks: BTreeMap::new(),
             jitter_ms: 0,
             twinned,
@@ -315,6 +321,12 @@ impl Sea {
         self.counts.pairings += work.pairings;
     }
 
+    /// Hands a process a signal, and returns its engine before that has had a tick.
+    pub fn signal(&mut self, from: usize, to: usize, signal: Signal) -> &Convoys {
+        self.deliver(from, to, Packet::Signal(signal));
+        self.processes[to].as_ref().and_then(|process| process.convoys.as_ref()).unwrap()
+    }
+
     fn deliver(&mut self, from: usize, to: usize, packet: Packet) {
         let (now, sender) = (self.clock_of(to), self.identities[from]);
         let Some(Process { replicas, turns, lookout, reads, convoys, .. }) = &mut self.processes[to] else { return };
@@ -322,7 +334,14 @@ impl Sea {
             Packet::Message(id, message) => {
                 turns.extend(replicas.get_mut(&id).map(|replica| replica.receive(sender, message, now)).map(|()| id));
             }
-            Packet::Signal(signal) => convoys.as_mut().unwrap().receive(replicas, sender, signal, now),
+            Packet::Signal(signal) => {
+                let convoys = convoys.as_mut().unwrap();
+                if from == to || convoys.is_routine(replicas, sender, &signal, now) {
+                    return convoys.receive(replicas, sender, signal, now);
+                }
+                *self.charged.entry((&signal).into()).or_default() += 1;
+                convoys.receive_at_once(replicas, sender, signal, now);
+            }
             Packet::Pulse(pulse) => lookout.receive(sender, pulse, now.monotonic),
             Packet::Read(message) => reads.receive((sender, true), message, now.monotonic),
             Packet::Broken => {
@@ -392,7 +411,12 @@ impl Sea {
                 }
                 Output::Row(row) => process.reads.post(row, self.now),
                 Output::Noted(note) => self.notes.push((index, id, note)),
-                Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),
+                Output::Evidence(evidence) => {
+                    let is_just =
+                        evidence.offender == secret(self.twinned).vote_key() && evidence.verify(&self.network);
+                    assert!(is_just, "a correct validator is accused: {evidence:?}");
+                    self.evidence.push(evidence);
+                }
                 _ => {}
             }
         }
