@@ -231,13 +231,15 @@ impl DataDir {
             Some(partition) => self.store(partition).map(drop),
             None => self.is_owner_of(&self.path.join(folder)).map(drop),
         };
-        let in_doubt = journals::redo(&self.path, may_wait, check)?;
-        for &trunk in &in_doubt {
+        let are_whole = journals::redo(&self.path, may_wait, check)?.is_empty();
+        if !are_whole {
             tracing::warn!("a journal or its end is lost, so its partitions' logs may lack votes. Check the disk");
-            let is_its_own = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == trunk;
-            self.mark_lost_where(may_wait, is_its_own)?;
+            // The process that was killed may have shared them out among its workers in another way.
+            let has_journal =
+                |partition: &PartitionId| matches!(Trunk::of(&self.network(), *partition), Trunk::Common(_));
+            self.mark_lost_where(may_wait, has_journal)?;
         }
-        journals::remove(&self.path).map(|()| in_doubt.is_empty())
+        journals::remove(&self.path).map(|()| are_whole)
     }
 
     /// Labels an empty directory, and checks the label of any other. One that is damaged or lost is written again.

@@ -190,12 +190,18 @@ fn crashed() -> (Cluster, [PathBuf; 4]) {
     }
     kept.unwrap().run().unwrap();
     cluster.stop(0);
-    assert!(!live.data_dir.join("2.journal").exists());
+    let mut journals = (0..4).map(|number| format!("{number}.journal"));
+    let journal = journals.find(|name| copies[0].join(name).exists()).unwrap();
+    assert!(!live.data_dir.join(&journal).exists());
+    // A release with four workers may have written any of their journals, whichever worker has the partition now.
+    for (copy, suffix) in copies.iter().flat_map(|copy| [(copy, ""), (copy, "ing")]) {
+        std::fs::rename(copy.join(format!("{journal}{suffix}")), copy.join(format!("3.journal{suffix}"))).unwrap();
+    }
 
-    let files = std::fs::read_dir(copies[1].join("2.journal")).unwrap().map(|entry| entry.unwrap().path());
+    let files = std::fs::read_dir(copies[1].join("3.journal")).unwrap().map(|entry| entry.unwrap().path());
     files.filter(|path| path.extension().unwrap() == "log").for_each(|path| std::fs::remove_file(path).unwrap());
-    copies[2..].iter().for_each(|copy| std::fs::remove_dir_all(copy.join("2.journal")).unwrap());
-    std::fs::create_dir(copies[2].join("2.journal")).unwrap();
+    copies[2..].iter().for_each(|copy| std::fs::remove_dir_all(copy.join("3.journal")).unwrap());
+    std::fs::create_dir(copies[2].join("3.journal")).unwrap();
     (cluster, copies)
 }
 
