@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub known_dark: Vec<LedgerId>,
     /// The process's [budget](crate::pacemaker::Budget) gives it no steps and no heartbeats for now.
     pub is_paused: bool,
+    /// At a base chain: until when its leader is busy as its ledger's captain.
+    pub convoys_until: Duration,
 }
 
 impl Context {
@@ -44,7 +46,12 @@ impl Context {
             defers_blocks: false,
             known_dark: Vec::new(),
             is_paused: false,
+            convoys_until: Duration::ZERO,
         }
+    }
+
+    pub fn has_convoys(&self) -> bool {
+        self.now.monotonic < self.convoys_until
     }
 
     pub fn sets(&self) -> &Sets {

@@ -18,6 +18,8 @@ pub const IDLE_STEP: Duration = ms(250);
 
 /// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator.
 pub const LATE_FOR: Duration = ms(60_000);
+/// Between the blocks that a captain lists for a dark ledger's partitions.
+pub const SCOUT_INTERVAL: Duration = ms(300);
 /// Between a process's questions for the term of an anchor's base chain. Changes come unasked for three times as long.
 pub const REIGN_RENEWAL: Duration = ms(5_000);
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use chimera_types::{Hash, Height, Identity, Kind, LIST_LEAVES_MAX, LedgerId, PartitionId, SetId, Signers, VoteSalt};
 
+use super::absences::Absences;
 use super::manifest::Manifest;
 use super::regroup::{Turnout, regroup};
 use super::reigns::Reigns;
@@ -79,6 +80,7 @@ pub(super) struct Captain {
     failed: BTreeMap<Identity, Duration>,
     /// Those whose connection has broken are avoided only until they vote again.
     broken: BTreeSet<Identity>,
+    absences: Absences,
 }
 
 impl Captain {
@@ -154,6 +156,7 @@ impl Captain {
         self.late.retain(|_, until| now.monotonic < *until);
         self.stragglers.retain(|_, until| now.monotonic < *until);
         self.failed.retain(|_, until| now.monotonic < *until);
+        self.absences.sweep(now.monotonic);
         let (mut lanes, mut unheard) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
         for (partition, due) in std::mem::take(&mut self.due) {
             let Some((anchor, anchorage)) = reigns.anchor_of(partition).map(|set| (set, &reigns.anchorages[&set]))
@@ -161,7 +164,8 @@ impl Captain {
                 continue;
             };
             let mut next = Some(due);
-            if now.monotonic >= due {
+            let sets = || turn.fleet.visit(partition, |replica| replica.sets().latest_ids()).unwrap_or_default();
+            if now.monotonic >= due && self.absences.admits(sets, now.monotonic) {
                 let report = |voter: &Identity| anchorage.reports.of(voter, anchorage.term, partition);
                 let offered =
                     turn.change(partition, |replica| Some((replica.offer_cargo(report, now), replica.cargo_due())));
@@ -233,7 +237,9 @@ impl Captain {
 
     /// Notes what the votes on one of its convoys have come to.
     pub fn on_votes(&mut self, voyage: &Voyage, now: Duration) {
-        let Manifest { head, cargo, .. } = &voyage.manifest;
+        let Manifest { head, cargo, lists } = &voyage.manifest;
+        let has_voted = |set: &&SetId| voyage.summing.as_ref().is_some_and(|it| it.has_sum(head.first_vote, **set));
+        lists.keys().filter(has_voted).for_each(|&set| self.absences.on_present(set, voyage.arrived_at));
         let (Some(sent), Some(summing)) = (self.sent.get_mut(&head.id), &voyage.summing) else { return };
         if !sent.is_timed && summing.has_sum(head.first_vote, head.anchor) {
             sent.is_timed = true;
@@ -283,8 +289,10 @@ impl Captain {
             self.sent.extend((kind == Kind::OneB).then_some((head.id, Sent { rounds: 1, ..sent })));
             return;
         }
-        let absent = turnouts.iter().filter(|(_, turnout)| !turnout.is_present());
-        self.late.extend(absent.map(|(set, _)| (set.ledger, now + LATE_FOR)));
+        for (&set, _) in turnouts.iter().filter(|(_, turnout)| !turnout.is_present()) {
+            self.late.insert(set.ledger, now + LATE_FOR);
+            self.absences.on_absent(set, voyage.arrived_at, now);
+        }
         let open = (0..cargo.len()).filter(|leaf| !sent.decided.contains(leaf) && sent.attempt < ATTEMPTS_MAX);
         let open = open.map(|leaf| (leaf, &cargo[leaf].ballot.sets[..])).collect();
         for group in regroup(&open, &turnouts) {

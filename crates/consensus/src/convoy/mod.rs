@@ -13,8 +13,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `reigns.rs` | who is each anchor's captain, and the reports to a new one |
+//! | `reigns.rs` | who is each anchor's captain, the reports to a new one, and what its base chain is told of it |
 //! | `captain.rs`, `regroup.rs` | beats, lists of tips, and new lists for what has missed its quorums |
+//! | `absences.rs` | the sets that a captain takes for dark |
 //! | `manifest.rs`, `route.rs` | a convoy's lists, each validator's slice of them, and its aggregator |
 //! | `voyage.rs` | a validator's votes on one convoy, and the quorums that it takes from it |
 //! | `summing.rs` | an aggregator's sums |
@@ -22,6 +23,7 @@
 //! | `berths.rs` | what a peer can make an engine keep, and for which signals it pays |
 //! | `following.rs` | a follower's deliveries |
 
+mod absences;
 mod berths;
 mod captain;
 mod following;
@@ -49,6 +51,7 @@ use self::scrutiny::Scrutiny;
 use self::voyage::Voyage;
 pub use self::wire::*;
 use crate::durations::MARGIN_MAX;
+pub use crate::pacemaker::Conduct;
 use crate::{Now, Replica};
 
 /// A process's replicas.
@@ -76,6 +79,8 @@ pub struct Errands {
     pub signed: Vec<Signed>,
     /// The replicas that have changed. Each needs a turn, though a tick only if it [wants one](Replica::wants_tick).
     pub turns: BTreeSet<PartitionId>,
+    /// For [`Replica::on_conduct`] of the base chains that aren't in the fleet.
+    pub conduct: Vec<(PartitionId, Conduct)>,
 }
 
 /// Signals that must wait until these partitions' replicas have had their outputs handled and their logs synced, and these
@@ -186,6 +191,9 @@ impl Convoys {
         let anchorage = self.reigns.anchor(id, are_sets_new, anchor, seat);
         replica.review_loan(now);
         replica.follow_captain(anchorage.captain(), anchorage.term, now);
+        if let Some(conduct) = replica.take_conduct(anchor.ledger) {
+            self.reigns.note(anchor, conduct, now.monotonic);
+        }
         self.captain.set_due(id, replica.cargo_due(), self.own.beat, now);
         if replica.take_contest() {
             self.scrutiny.contest(id, now.monotonic);
@@ -293,6 +301,7 @@ impl Convoys {
             }
             Signal::Delivery { convoy, parcels } => following::on_delivery(turn, from, convoy, parcels),
             Signal::AskReign(partition) => self.reigns.on_question(turn, from, partition),
+            Signal::Awaits(partition) => self.reigns.on_awaits(turn, from, partition),
             Signal::Reign { ledger, term } => self.reigns.on_reign(from, ledger, term),
             Signal::AskReport(anchor) => self.reigns.report(turn, anchor, Some(from)),
             Signal::Report { anchor, term, votes } => self.reigns.on_report(from, anchor, term, votes),
@@ -339,14 +348,15 @@ impl Convoys {
             let Some(voyage) = self.voyages.get_mut(&id) else { continue };
             self.scrutiny.relay(turn, voyage, &mut self.early);
             voyage.advance(turn);
+            self.reigns.on_convoy(&voyage.manifest.head, voyage.arrived_at);
             self.captain.on_votes(voyage, now.monotonic);
             self.awaited.extend(voyage.awaited().map(|partition| (partition, id)));
         }
     }
 
     pub fn has_errands(&self) -> bool {
-        let Errands { sends, signed, turns } = &self.errands;
-        !(sends.is_empty() && signed.is_empty() && turns.is_empty())
+        let Errands { sends, signed, turns, conduct } = &self.errands;
+        !(sends.is_empty() && signed.is_empty() && turns.is_empty() && conduct.is_empty())
     }
 
     pub fn errands(&mut self) -> Errands {

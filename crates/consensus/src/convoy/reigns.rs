@@ -8,16 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Identity, LedgerId, PartitionId, SetId, Statement};
+use chimera_types::{Identity, Kind, LedgerId, PartitionId, SetId, Statement};
 
-use super::wire::Signal;
-use super::{Errands, Fleet, Turn};
+use super::wire::{Head, Signal};
+use super::{Conduct, Errands, Fleet, Turn};
 use crate::durations::{PROMPT_INTERVAL, REIGN_RENEWAL};
 use crate::placement::Placement;
 
 /// The partitions whose ballots name one set of their anchor.
 pub(super) struct Anchorage {
-    /// The set in the order of its base chain.
+    /// The anchor's base chain, and the set in that chain's order.
+    chain: PartitionId,
     pub placement: Arc<Placement>,
     pub term: u32,
     partitions: BTreeSet<PartitionId>,
@@ -62,6 +63,9 @@ pub(super) struct Reigns {
     /// The terms of the base chains that this process has, and until when each peer wants to hear of changes.
     terms: BTreeMap<LedgerId, u32>,
     listeners: BTreeMap<(LedgerId, Identity), Duration>,
+    /// When each anchor was last told of such conduct, and what it has yet to be told.
+    told_at: BTreeMap<(LedgerId, Conduct), Duration>,
+    untold: BTreeSet<(SetId, Conduct)>,
     /// Since the last tick, some anchorage may have got a new term or is new.
     is_stirred: bool,
     renew_at: Duration,
@@ -76,21 +80,61 @@ impl Reigns {
         }
     }
 
-    /// Notes a partition's anchor. `seat` gives that set's placement and the partition's validators, if they are news.
+    /// Has an anchor's base chain told, at a limited rate. A follower tells its validators.
+    pub fn note(&mut self, anchor: SetId, conduct: Conduct, at: Duration) {
+        if self.told_at.get(&(anchor.ledger, conduct)).is_none_or(|&told_at| at >= told_at + PROMPT_INTERVAL) {
+            self.told_at.insert((anchor.ledger, conduct), at);
+            self.untold.insert((anchor, conduct));
+        }
+    }
+
+    fn tell(&self, turn: &mut Turn<impl Fleet>, anchor: SetId, conduct: Conduct) {
+        let Some(Anchorage { chain, placement, partitions, .. }) = self.anchorages.get(&anchor) else { return };
+        if placement.committee.index_of(&turn.own.me).is_none() {
+            let awaited = partitions.first().filter(|_| conduct == Conduct::IsAwaited);
+            awaited.inspect(|&&partition| turn.errands.send(placement.members(), Signal::Awaits(partition)));
+        } else if turn.fleet.visit(*chain, |replica| replica.on_conduct(conduct, turn.now)).is_some() {
+            turn.errands.turns.insert(*chain);
+        } else {
+            turn.errands.conduct.push((*chain, conduct));
+        }
+    }
+
+    /// It costs the captain one probe from each validator.
+    pub fn on_awaits(&mut self, turn: &mut Turn<impl Fleet>, from: Identity, partition: PartitionId) {
+        let anchor = self.anchor_for(turn, from, partition);
+        let is_own = |anchor: &SetId| self.anchorages[anchor].placement.committee.index_of(&turn.own.me).is_some();
+        anchor.filter(is_own).into_iter().for_each(|anchor| self.note(anchor, Conduct::IsAwaited, turn.now.monotonic));
+    }
+
+    /// Only for one who may know of the partition.
+    fn anchor_for(&self, turn: &mut Turn<impl Fleet>, peer: Identity, partition: PartitionId) -> Option<SetId> {
+        self.anchor_of(partition).filter(|_| turn.fleet.visit(partition, |replica| replica.knows(&peer)) == Some(true))
+    }
+
+    pub fn on_convoy(&mut self, head: &Head, arrived_at: Duration) {
+        let is_captains = self.anchorages.get(&head.anchor).is_some_and(|it| it.captain() == head.id.captain);
+        if is_captains && head.first_vote == Kind::OneB {
+            self.note(head.anchor, Conduct::Sails, arrived_at);
+        }
+    }
+
+    /// Notes a partition's anchor. `seat` gives that set's base chain and placement, and the partition's validators, if they are news.
     pub fn anchor(
         &mut self,
         partition: PartitionId,
         sets_changed: bool,
         anchor: SetId,
-        seat: impl FnOnce(bool) -> (Option<Arc<Placement>>, Vec<Identity>),
+        seat: impl FnOnce(bool) -> (Option<(PartitionId, Arc<Placement>)>, Vec<Identity>),
     ) -> &Anchorage {
         if sets_changed || self.anchors.get(&partition) != Some(&anchor) {
             let (placement, voters) = seat(!self.anchorages.contains_key(&anchor));
             self.voters.extend(voters);
-            if let Some(placement) = placement {
+            if let Some((chain, placement)) = placement {
                 let (partitions, named, reports) = Default::default();
                 let term = self.terms.get(&anchor.ledger).copied().unwrap_or(0);
-                let new = Anchorage { placement, term, partitions, named, asked_at: None, reports, called_at: None };
+                let new =
+                    Anchorage { chain, placement, term, partitions, named, asked_at: None, reports, called_at: None };
                 self.anchorages.insert(anchor, new);
                 self.is_stirred = true;
             }
@@ -117,11 +161,8 @@ impl Reigns {
         self.anchorages.retain(|set, it| *set != anchor || !it.partitions.is_empty());
     }
 
-    /// Only one who may know of the partition is told its anchor's term.
     pub fn on_question(&mut self, turn: &mut Turn<impl Fleet>, from: Identity, partition: PartitionId) {
-        if let Some(&SetId { ledger, .. }) = self.anchors.get(&partition)
-            && turn.fleet.visit(partition, |replica| replica.knows(&from)) == Some(true)
-        {
+        if let Some(SetId { ledger, .. }) = self.anchor_for(turn, from, partition) {
             self.listeners.insert((ledger, from), turn.now.monotonic + 3 * REIGN_RENEWAL);
             if let Some(&term) = self.terms.get(&ledger).filter(|&&term| term > 0) {
                 turn.errands.send([from], Signal::Reign { ledger, term });
@@ -167,10 +208,11 @@ impl Reigns {
     }
 
     pub fn deadline(&self) -> Duration {
-        if self.is_stirred { Duration::ZERO } else { self.renew_at }
+        if self.is_stirred || !self.untold.is_empty() { Duration::ZERO } else { self.renew_at }
     }
 
     pub fn tick(&mut self, turn: &mut Turn<impl Fleet>) {
+        std::mem::take(&mut self.untold).into_iter().for_each(|(anchor, conduct)| self.tell(turn, anchor, conduct));
         let now = turn.now.monotonic;
         if now < self.deadline() {
             return;

@@ -47,6 +47,8 @@ pub enum Signal {
         ledger: LedgerId,
         term: u32,
     },
+    /// A follower's entry has waited too long for this partition's captain.
+    Awaits(PartitionId),
     AskReport(SetId),
     /// For the captain of a term: the sender's undecided 1b votes in the partitions of this anchor.
     Report {

@@ -95,7 +95,7 @@ impl Pacemaker {
             false => expired(since + SETTLE_INTERVAL * u32::from(pace.rested)),
         };
         // An idle partition waits for the missing heartbeat, so that busy ones have the CPU for their changes first.
-        let missed = pace.busy_since.or(situation.omitted_since).is_some();
+        let missed = pace.busy_since.or(situation.omitted_since).is_some() || cx.has_convoys();
         // After a stall of this validator's own, the heartbeats are probably waiting to be read.
         let has_listened = pace.noticed_at.is_some_and(|at| now >= at + detector.margin(cx) / 2);
         let apart = pace.view.1 == 0 && self.paces.values().any(|other| other.view != pace.view);
@@ -164,7 +164,8 @@ impl Pacemaker {
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);
-        handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(pace.service.objection())
+        let objection = pace.service.objection().or(pace.objection_to_captain(cx.now.monotonic));
+        handoff.or(slow.then_some(TimeoutReason::LeaderSlow)).or(objection)
     }
 
     /// Judges one of this validator's ledgers, and casts or repeats its timeout votes. (Rules 2 to 5.)
@@ -206,6 +207,9 @@ impl Pacemaker {
         let word = situation.lacks_partner.filter(|&lacks| !lacks || has_heard_all);
         pace.history.lacks_partner = word.unwrap_or(pace.history.lacks_partner);
         let failure = self.failure(cx, detector, ledger, situation);
+        if situation.is_lent {
+            self.pace(ledger).watch_captain(situation, failure, now.saturating_sub(detector.margin(cx)));
+        }
         let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
         let address = Address { ledger, view: self.view(ledger), aggregators };
         self.doubt(cx, outbox, detector, &address, failure.is_some());

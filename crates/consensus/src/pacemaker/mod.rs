@@ -6,6 +6,7 @@
 //! this crate's `README.md`.
 
 mod budget;
+mod captaincy;
 mod certificates;
 mod judging;
 mod tenure;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
 pub(crate) use self::budget::{Budget, pause};
+pub use self::captaincy::Conduct;
 use self::certificates::{TermQuorums, is_credible};
 use self::judging::late_at;
 pub(crate) use self::tenure::Fitness;
@@ -100,6 +102,8 @@ struct History {
     failed_rounds: u32,
     /// Handoffs since a leader served its whole tenure.
     early_handoffs: u32,
+    /// At a base chain: when the first and the last of its captains' convoys came since a pause.
+    convoys: Option<(Duration, Duration)>,
 }
 
 /// One ledger's current view.
@@ -140,6 +144,11 @@ struct Pace {
     signed: Signed,
     /// Until when others' votes for a round, and for a term, are known to stand. Every collector shows the same ones.
     proven_until: [Duration; 2],
+    /// In a shared partition: what its anchor's base chain has yet to be told, and whether its captain has failed it.
+    conduct: Option<Conduct>,
+    is_starved: bool,
+    /// At a base chain: when its leader was last found to starve a partition.
+    starved_at: Option<Duration>,
 }
 
 pub(crate) struct Pacemaker {
@@ -322,7 +331,7 @@ impl Pacemaker {
             self.slights
                 .note(self.passed_over(cx, ledger, view.0 - old.view.0).map(|(_, leader)| leader).collect(), view.0);
         }
-        let certificate = certificate.to_vec();
+        let (certificate, conduct) = (certificate.to_vec(), (old.is_starved && !is_solo).then_some(Conduct::Starves));
         // A leader that has crashed or hangs shows nothing about the verdict. Others may have found it silent sooner.
         let is_gone = detector.is_down(cx, &leader) || late_at(cx, detector, &leader).is_some_and(|at| now >= at);
         let failed = (is_solo && !is_gone).then_some(leader);
@@ -336,6 +345,7 @@ impl Pacemaker {
             merging,
             keeps_term_vote,
             verdict,
+            conduct,
             ..Pace::default()
         };
         true

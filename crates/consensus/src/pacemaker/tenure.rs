@@ -36,7 +36,7 @@ impl Evictions {
 /// What the blocks of one view say against its leader's staying.
 #[derive(Default)]
 pub(super) struct Service {
-    /// When the first and the last block were decided since a pause that no leader could make under load.
+    /// When the first and the last block or convoy came since a pause that no leader could make under load.
     spell: Option<(Duration, Duration)>,
     pub needless_requests: u64,
     /// The height of the first block, and whether a joint one has left too many since then unsettled.
@@ -45,10 +45,13 @@ pub(super) struct Service {
 }
 
 impl Service {
-    pub fn on_decided(&mut self, cx: &Context, draft: &Draft) {
-        let now = cx.now.monotonic;
+    pub fn on_work(&mut self, now: Duration) {
         let first = self.spell.filter(|&(_, last)| now < last + TENURE_MIN).map_or(now, |(first, _)| first);
         self.spell = Some((first, now));
+    }
+
+    pub fn on_decided(&mut self, cx: &Context, draft: &Draft) {
+        self.on_work(cx.now.monotonic);
         // A correct leader leaves less than one window.
         let unsettled = draft.height.saturating_sub(draft.settled.max(*self.first.get_or_insert(draft.height)));
         self.has_left_unsettled |=

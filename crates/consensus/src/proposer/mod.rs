@@ -441,6 +441,7 @@ impl Proposer {
             let busy_for = busy_for * u32::from(!lead.is_sparse(cx));
             lead.announced.is_some_and(|last| last.height <= decided(ballot) && cx.now.monotonic >= last.at + busy_for)
                 && lead.held.is_none()
+                && !cx.has_convoys()
         })
     }
 

@@ -95,7 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     || self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0))
         };
         cx.has_lookout
-            && !self.has_work()
+            && !(self.has_work() || cx.has_convoys())
             && (self.is_joint() || self.awaits_partner())
             && self.live_ledgers().all(is_calm)
             && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))

@@ -8,12 +8,13 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use chimera_types::{Application, Disk, Identity, LedgerId, Quorum, SetId, Statement};
+use chimera_types::{Application, Disk, Identity, LedgerId, PartitionId, Quorum, SetId, Statement};
 
 use super::Replica;
 use crate::facts::facts;
 use crate::membership::Loan;
 use crate::outbox::NOBODY;
+use crate::pacemaker::Conduct;
 use crate::placement::Placement;
 use crate::steps::deciding::deciding;
 use crate::steps::views::views;
@@ -36,6 +37,32 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Some((ledger, self.pacemaker.view(ledger).0))
     }
 
+    /// Tells a base chain what the engine has seen of its leader. It then needs a turn.
+    pub fn on_conduct(&mut self, conduct: Conduct, now: Now) {
+        let &[ledger] = self.cx.mine() else { return };
+        self.set_clock(now);
+        self.cx.convoys_until = self.cx.convoys_until.max(self.pacemaker.on_conduct(&self.cx, ledger, conduct));
+        if conduct == Conduct::IsAwaited {
+            // An idle leader owes no heartbeat for a while, and a dormant one none at all.
+            self.detector.probe(&self.cx, &mut self.outbox, [self.pacemaker.leader(&self.cx, ledger)]);
+        }
+        if self.cx.has_convoys() {
+            self.look_again();
+        }
+    }
+
+    /// A follower misses a captain a deadline before it would complain, which goes to all validators of each such partition.
+    pub(crate) fn take_conduct(&mut self, anchor: LedgerId) -> Option<Conduct> {
+        let (cx, detector) = (&self.cx, &self.detector);
+        if cx.mine().is_empty() {
+            let since = self.mempool.watched_since(anchor, true).filter(|_| self.is_lent())?;
+            let is_missed = cx.now.monotonic >= since + detector.patience(cx)
+                || detector.is_down(cx, &self.pacemaker.leader(cx, anchor));
+            return is_missed.then_some(Conduct::IsAwaited);
+        }
+        self.pacemaker.take_conduct(anchor).filter(|_| self.cx.mine().contains(&anchor))
+    }
+
     /// The member whose set in the genesis or its charter is the largest, and among equals the first.
     fn anchor_ledger(&self) -> LedgerId {
         let size = |ledger: &LedgerId| Reverse(self.cx.config.network.ledger(*ledger).set.validators.len());
@@ -53,13 +80,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Some((self.cx.sets().latest(self.anchor_ledger()).id, are_new))
     }
 
-    /// That set, in the order in which it would lead its base chain.
-    pub(crate) fn captains(&self) -> Arc<Placement> {
+    /// The anchor's base chain, and that set in the order in which it would lead there.
+    pub(crate) fn captains(&self) -> (PartitionId, Arc<Placement>) {
         let (network, ledger) = (&self.cx.config.network, self.anchor_ledger());
         let (base, own) =
             (network.base_chain(ledger), self.cx.members.placement_of(&[self.cx.sets().latest(ledger).id]));
         let committee = own.expect("each latest set has a placement").committee.clone();
-        Arc::new(Placement::new(&network.as_of(base), base, committee))
+        (base, Arc::new(Placement::new(&network.as_of(base), base, committee)))
     }
 
     pub(crate) fn roster(&self, set: SetId) -> Option<Arc<Placement>> {

@@ -10,12 +10,13 @@ use crate::worker::Tools;
 use crate::{Hook, Replica};
 
 impl<H: Hook> Partition<H> {
-    /// A base chain has another worker than the engine, which is told only its term.
+    /// A base chain has another worker than the engine, which is told its term, and tells it of its leader's convoys.
     pub(super) fn tell_engine(&mut self, replica: &mut Replica, tools: &mut Tools) {
         if let Some(convoys) = &mut tools.convoys {
             convoys.attend(replica, self.now());
         } else if let Some((ledger, term)) = replica.base_term().filter(|_| chimera_types::BEAT.is_some()) {
             self.launcher.harbor.post_term(ledger, term, &self.launcher.porches[0]);
+            self.launcher.harbor.take_conduct(self.id).into_iter().for_each(|it| replica.on_conduct(it, self.now()));
         }
     }
 

@@ -2,12 +2,12 @@
 //!
 //! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use chimera_consensus::convoy::{Convoys, Fleet, Signal, Signed};
+use chimera_consensus::convoy::{Conduct, Convoys, Fleet, Signal, Signed};
 use chimera_inventory::Inventory;
 use chimera_store::{Store, Ticket};
 use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::{Porch, Resident, Worker};
 use crate::launcher::Launcher;
+use crate::mailbox::Bell;
 use crate::partition::read_clocks;
 use crate::rate_limiter::Sender;
 use crate::{Hook, Replica, random};
@@ -27,11 +28,17 @@ pub(crate) struct Harbor {
     /// The engine hands its own time to the replicas, so all have one clock.
     pub started: Instant,
     terms: Mutex<BTreeMap<LedgerId, u32>>,
+    /// What each base chain has yet to be told of its leader.
+    conduct: Mutex<BTreeMap<PartitionId, BTreeSet<Conduct>>>,
 }
 
 impl Harbor {
     pub fn new() -> Harbor {
-        Harbor { started: Instant::now(), terms: Mutex::default() }
+        Harbor { started: Instant::now(), terms: Mutex::default(), conduct: Mutex::default() }
+    }
+
+    pub fn take_conduct(&self, chain: PartitionId) -> BTreeSet<Conduct> {
+        self.conduct.lock().remove(&chain).unwrap_or_default()
     }
 
     pub fn post_term(&self, ledger: LedgerId, term: u32, engine: &Porch<impl Hook>) {
@@ -122,6 +129,10 @@ impl<H: Hook> Worker<H> {
         errands.sends.into_iter().for_each(|(to, signal)| self.send_signal(to, signal));
         self.tools.links.flush();
         errands.turns.into_iter().for_each(|id| self.call(id, None));
+        for (chain, conduct) in errands.conduct {
+            self.launcher.harbor.conduct.lock().entry(chain).or_default().insert(conduct);
+            self.launcher.bell(chain).inspect(Bell::ring);
+        }
         for signed in errands.signed {
             let ticket = |(id, _): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync());
             let Some(tickets) = signed.votes.iter().map(ticket).collect() else { continue };

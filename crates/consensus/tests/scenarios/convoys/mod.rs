@@ -1,5 +1,6 @@
 //! The convoy engine, with real replicas. Four trips between regions take 160 ms.
 
+mod captains;
 mod offenders;
 mod sea;
 mod storms;
@@ -44,10 +45,14 @@ fn a_validator_signs_and_sends_for_each_list_and_not_for_each_block() {
     let mut sea = Sea::new(Some(BEAT));
     let since = sea.now;
     (sea.counts, sea.traffic) = Default::default();
+    sea.meddler = Some(Box::new(|_, _, packet| {
+        assert!(!matches!(packet, Packet::Message(id, Message::Heartbeat(_)) if id.is_opened()));
+        true
+    }));
     sea.load(2_000, 10);
     sea.run(2_000);
     assert!(sea.longest(since, all) <= PROMPT_MS && sea.notes.is_empty(), "{:?}", sea.notes);
-    assert!(["proposal", "vote", "heartbeat", "quorum", "lacks"].iter().all(|name| !sea.traffic.contains_key(name)));
+    assert!(["proposal", "vote", "quorum", "lacks"].iter().all(|name| !sea.traffic.contains_key(name)));
     // Each ledger anchors its partitions with all later ones. A beat has two votes on each list, and tips have one.
     let seats: usize = (0..5).flat_map(|anchor| &LEDGERS[anchor..]).map(|members| members.len()).sum();
     let rounds = 2 * (2_000 / BEAT.as_millis() as u64 + 2) + 5;

@@ -1,0 +1,134 @@
+//! Captains that fail, whom their base chain replaces, and what a captain spares a dark ledger's partners.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use chimera_consensus::Message;
+use chimera_consensus::convoy::Signal;
+use chimera_types::PartitionId;
+
+use super::sea::*;
+use super::{PROMPT_MS, all, through};
+use crate::fakes::Command;
+
+/// The first ledger's.
+fn base_term(sea: &mut Sea) -> u32 {
+    let chain = sea.network.base_chain(0);
+    (0..4).map(|index| sea.replica(index, chain).base_term().unwrap().1).max().unwrap()
+}
+
+/// A dormant replica's clock stands still until its next tick, and would date the entry back.
+fn book(sea: &mut Sea, id: PartitionId, nonce: u64) {
+    let now = sea.clock();
+    sea.replica(GATEWAY, id).tick(now);
+    sea.submit(id, Command::Bundle(nonce));
+}
+
+fn cut_off(sea: &mut Sea, index: usize) {
+    sea.meddler = Some(Box::new(move |from, to, _| (from == index) == (to == index)));
+}
+
+#[test]
+fn a_busy_captain_that_falls_silent_is_replaced_as_a_busy_leader_is() {
+    let mut sea = Sea::new(Some(BEAT));
+    let (captain, _) = sea.leader(partition(&[0, 1]));
+    sea.load(1_000, 2);
+    let longest = through(&mut sea, 2_000, |sea| cut_off(sea, captain));
+    sea.notes.retain(|(index, ..)| *index != captain);
+    assert!(longest < 1_000 && sea.timed_out().is_empty(), "{longest} {:?}", sea.notes);
+    assert_eq!(base_term(&mut sea), 1);
+}
+
+#[test]
+fn a_dormant_captain_that_is_cut_off_is_replaced_at_the_next_booking() {
+    let mut sea = Sea::new(Some(BEAT));
+    let (id, since) = (partition(&[0, 1]), sea.now);
+    let (captain, _) = sea.leader(id);
+    cut_off(&mut sea, captain);
+    book(&mut sea, id, 1);
+    sea.run(4_000);
+    let longest = sea.longest(since, all);
+    assert!(longest < 1_100 && sea.timed_out().is_empty(), "{longest} {:?}", sea.notes);
+}
+
+#[test]
+fn a_base_chain_rests_through_a_lone_convoy_and_again_after_many() {
+    let mut sea = Sea::new(Some(BEAT));
+    sea.traffic.clear();
+    book(&mut sea, partition(&[0, 1]), 1);
+    sea.run(3_000);
+    assert!(!sea.traffic.contains_key("heartbeat"));
+    sea.load(1_000, 2);
+    sea.run(4_000);
+    let chain = sea.network.base_chain(0);
+    assert!(sea.traffic.contains_key("heartbeat") && LEDGERS[0].iter().all(|&it| sea.replica(it, chain).is_dormant()));
+}
+
+#[test]
+fn a_busy_captain_hands_off_after_its_tenure() {
+    let mut sea = Sea::new(Some(BEAT));
+    let (id, since) = (partition(&[0, 1]), sea.now);
+    let (captain, _) = sea.leader(id);
+    for nonce in 0..220 {
+        book(&mut sea, id, nonce);
+        sea.run(250);
+    }
+    assert!(sea.leader(id).0 != captain && sea.timed_out().is_empty() && sea.longest(since, all) < 1_000);
+}
+
+/// Whoever is the first ledger's captain gets no entry of that partition.
+fn starve(sea: &mut Sea, starved: PartitionId) -> usize {
+    let (captain, _) = sea.leader(partition(&[0, 1]));
+    sea.meddler = Some(Box::new(move |_, to, packet| {
+        to != captain
+            || !matches!(packet, Packet::Message(id, Message::Submit(_) | Message::Complain(_)) if *id == starved)
+    }));
+    captain
+}
+
+#[test]
+fn a_captain_that_starves_a_partition_is_deposed_but_not_twice_in_ten_seconds() {
+    let mut sea = Sea::new(Some(BEAT));
+    sea.run(2_000);
+    let starved = partition(&[0, 4]);
+    let captain = starve(&mut sea, starved);
+    book(&mut sea, starved, 1);
+    sea.run(5_000);
+    let (term, since) = (base_term(&mut sea), sea.now);
+    book(&mut sea, starved, 2);
+    sea.run(1_000);
+    assert!(sea.leader(starved).0 != captain && sea.longest(since, all) <= 2 * PROMPT_MS, "{:?}", sea.notes);
+
+    let (_, own_term) = sea.leader(starved);
+    starve(&mut sea, starved);
+    book(&mut sea, starved, 3);
+    sea.run(4_000);
+    assert!(sea.leader(starved).1 > own_term && base_term(&mut sea) == term);
+}
+
+#[test]
+fn a_dark_ledgers_partitions_get_few_blocks_and_cost_no_captain_its_office() {
+    let mut sea = Sea::new(Some(BEAT));
+    sea.run(2_000);
+    let (listed, since) = (Rc::new(RefCell::new(BTreeSet::new())), sea.now);
+    let (seen, is_dark) = (listed.clone(), |index| LEDGERS[5].contains(&index));
+    sea.meddler = Some(Box::new(move |from, to, packet| {
+        if let Packet::Signal(Signal::Slice(slice)) = packet {
+            let blocks = slice.cargo.iter().filter(|it| it.ballot.ledgers().any(|ledger| ledger == 5));
+            seen.borrow_mut().extend(blocks.filter(|_| slice.head.anchor.ledger == 0).map(|it| it.hash));
+        }
+        is_dark(from) == is_dark(to)
+    }));
+    sea.load(600, 10);
+    let noticed = listed.borrow().len();
+    sea.load(900, 10);
+    let scouts = listed.borrow().len() - noticed;
+    assert!((1..=3).contains(&scouts), "{scouts}");
+    sea.run(6_000);
+    assert_eq!(base_term(&mut sea), 0);
+
+    sea.meddler = None;
+    sea.run(10_000);
+    assert!(sea.longest(since, all) < u128::MAX && through(&mut sea, 0, |_| {}) <= PROMPT_MS);
+}
