@@ -144,7 +144,8 @@ impl<D: Disk> Voting<'_, D> {
     pub fn lock_in_view(&mut self, polka: &Verified) {
         let view = (polka.statement().ballot.term, polka.statement().ballot.round);
         let is_in_view = |&ledger: &LedgerId| !self.cx.mine().contains(&ledger) || self.pacemaker.view(ledger) == view;
-        if polka.ledgers().iter().all(is_in_view) {
+        // Rule 3 needs a quorum of every ledger.
+        if polka.is_complete() && polka.ledgers().iter().all(is_in_view) {
             self.lock_on(polka.statement(), Record::Quorum(polka.quorum().clone()));
         }
     }
@@ -224,6 +225,17 @@ mod tests {
         let foreign = Quorum { enclosed: vec![set(B, 0, 4..7)], ..own.clone() };
         let locks = [foreign, own].map(|polka| voting!(modules).lock_on(&one_b(1, block), Record::Quorum(polka)));
         assert_eq!(locks, [false, true]);
+    }
+
+    #[test]
+    fn no_lock_is_taken_on_the_quorum_of_only_one_ledger() {
+        let (mut modules, [block]) = Modules::with_blocks(0);
+        modules.rejoin.finish(&modules.cx, &modules.voter, A, false);
+        let locks = [0..5, 3..8, 0..8].map(|voters| {
+            voting!(modules).lock_in_view(&verified(one_b(1, block), voters));
+            modules.voter.votes(A).lock.is_some()
+        });
+        assert_eq!(locks, [false, false, true]);
     }
 
     #[test]
