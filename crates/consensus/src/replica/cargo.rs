@@ -240,7 +240,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A decided block, as each follower that this validator feeds may see it.
     pub(crate) fn parcels(&mut self, decision: &Quorum) -> Vec<(Identity, Parcel)> {
-        let (to, partition) = (Vec::from_iter(self.followers.subscribers(true)), self.cx.config.partition);
+        // A subscription outlasts the right to follow, and even a decision tells of a block.
+        let mut to = Vec::from_iter(self.followers.subscribers(true));
+        to.retain(|peer| egress!(self).takes_part(peer));
+        let partition = self.cx.config.partition;
         if to.is_empty() {
             return Vec::new();
         }

@@ -64,7 +64,7 @@ impl<D: Disk> Egress<'_, D> {
     }
 
     /// Whether `peer` is in one of the latest sets, or may follow.
-    fn takes_part(&self, peer: &Identity) -> bool {
+    pub fn takes_part(&self, peer: &Identity) -> bool {
         self.is_member(peer) || self.followers.party_of(self.app, peer).is_some()
     }
 
