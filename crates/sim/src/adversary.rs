@@ -113,39 +113,7 @@ impl World {
     /// Sends what a replica wants sent, as this adversary would.
     pub fn misbehave(&mut self, adversary: Adversary, seat: Seat, to: &[Identity], message: Message) {
         let me = self.processes[seat.process].secret.identity();
-        let own_proposal = match &message {
-            Message::Proposal(proposal) if proposal.route.aggregators[0] == me => Some(proposal.clone()),
-            _ => None,
-        };
-        let false_version = match (adversary, own_proposal.clone()) {
-            (Adversary::Liar | Adversary::Forger | Adversary::Saboteur, _)
-                if let Some(falsified) = self.falsify_extracts(seat, &message) =>
-            {
-                Some(falsified)
-            }
-            (Adversary::Equivocator, Some(proposal)) if self.dice.percent(40) => self.rival(seat, &proposal),
-            (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
-                Some(self.with_wrong_outcomes(seat, &proposal))
-            }
-            (Adversary::Liar | Adversary::Forger | Adversary::Spoiler, own)
-                if let Message::Proposal(proposal) = &message =>
-            {
-                self.tamper(seat, proposal, own.is_some())
-            }
-            (Adversary::Idler, Some(proposal)) => Some(self.with_all_on_standby(seat, &proposal)),
-            (Adversary::Idler, None) => with_all_on_standby_in_heartbeat(&message),
-            (Adversary::Saboteur, Some(proposal)) => {
-                self.exploit(seat, &proposal);
-                self.rival_merge(seat, &proposal)
-            }
-            (Adversary::Schemer, Some(proposal)) => self.doom_a_verdict(seat, &proposal),
-            (Adversary::Schemer, None) => self.pass_the_lead(&message),
-            (Adversary::Miser, _) => self.stint(&message),
-            (Adversary::Liar, _) => self.lie(&message),
-            (Adversary::Spoiler, _) => self.spoil(&message),
-            (Adversary::Forger, _) => self.forge(&message),
-            _ => None,
-        };
+        let false_version = self.false_version(adversary, seat, &message);
         let deceived = self.dice.pick(&[50, 100]);
         for peer in to {
             let (message, delay) = match (adversary, &message, &false_version) {
@@ -174,11 +142,55 @@ impl World {
             };
             self.send(seat, peer, message.clone(), delay);
         }
-        if let Some(proposal) = own_proposal {
-            if adversary == Adversary::TimeBender {
-                self.bend_time(seat);
+        if let Message::Proposal(proposal) = &message
+            && proposal.route.aggregators[0] == me
+        {
+            self.after_proposing(adversary, seat, proposal);
+        }
+    }
+
+    pub fn after_proposing(&mut self, adversary: Adversary, seat: Seat, proposal: &Proposal) {
+        if adversary == Adversary::TimeBender {
+            self.bend_time(seat);
+        }
+        self.overfeed(seat, proposal);
+    }
+
+    /// What some peers get in place of a true message.
+    pub fn false_version(&mut self, adversary: Adversary, seat: Seat, message: &Message) -> Option<Message> {
+        let me = self.processes[seat.process].secret.identity();
+        let own_proposal = match message {
+            Message::Proposal(proposal) if proposal.route.aggregators[0] == me => Some(proposal.clone()),
+            _ => None,
+        };
+        match (adversary, own_proposal) {
+            (Adversary::Liar | Adversary::Forger | Adversary::Saboteur, _)
+                if let Some(falsified) = self.falsify_extracts(seat, message) =>
+            {
+                Some(falsified)
             }
-            self.overfeed(seat, &proposal);
+            (Adversary::Equivocator, Some(proposal)) if self.dice.percent(40) => self.rival(seat, &proposal),
+            (Adversary::Liar, Some(proposal)) if self.dice.percent(20) => {
+                Some(self.with_wrong_outcomes(seat, &proposal))
+            }
+            (Adversary::Liar | Adversary::Forger | Adversary::Spoiler, own)
+                if let Message::Proposal(proposal) = message =>
+            {
+                self.tamper(seat, proposal, own.is_some())
+            }
+            (Adversary::Idler, Some(proposal)) => Some(self.with_all_on_standby(seat, &proposal)),
+            (Adversary::Idler, None) => with_all_on_standby_in_heartbeat(message),
+            (Adversary::Saboteur, Some(proposal)) => {
+                self.exploit(seat, &proposal);
+                self.rival_merge(seat, &proposal)
+            }
+            (Adversary::Schemer, Some(proposal)) => self.doom_a_verdict(seat, &proposal),
+            (Adversary::Schemer, None) => self.pass_the_lead(message),
+            (Adversary::Miser, _) => self.stint(message),
+            (Adversary::Liar, _) => self.lie(message),
+            (Adversary::Spoiler, _) => self.spoil(message),
+            (Adversary::Forger, _) => self.forge(message),
+            _ => None,
         }
     }
 
@@ -216,7 +228,7 @@ impl World {
     }
 
     /// A well-formed block for the same ballot that pays no heed to anybody's lock.
-    fn rival(&mut self, seat: Seat, original: &Proposal) -> Option<Message> {
+    pub fn rival(&mut self, seat: Seat, original: &Proposal) -> Option<Message> {
         let (steps, apart) = (self.dice.pick(&[0, 0, 1, 2, 5]), self.dice.percent(20));
         let mut draft = original.block.header.draft.clone();
         let replica = &self.processes[seat.process].hosts[&seat.partition].replica;

@@ -235,6 +235,33 @@ paths! {
     ListedStatus,
     ListedHandover,
     ListedSnapshot,
+    /// A correct validator signed a list of a convoy. This and the rest take a seed with convoys.
+    ListOfOneBs,
+    ListOfTwoAs,
+    ListOfTips,
+    ListOfSeveralBlocks,
+    /// A partner was shown only its own leaves of a convoy.
+    SliceOfSome,
+    /// A follower got its blocks from a convoy.
+    Delivered,
+    /// A voter told its captain of a leaf that it hadn't cast.
+    LeafLacked,
+    /// One told a new captain of an undecided vote.
+    UndecidedReported,
+    SumSpoiled,
+    /// The power went when only some votes of a signed list were synced.
+    CutBetweenLeaves,
+    FaultyCaptain,
+    /// It listed a rival block too. This and the next six are `piracy`'s tricks.
+    TwoRoots,
+    LeafHidden,
+    FalseTips,
+    Starved,
+    FalseSums,
+    PartsCancelled,
+    FalseVoteReported,
+    /// A wholly Byzantine anchor named ever new terms.
+    CaptainsFlapped,
 }
 
 /// How often each path was reached.

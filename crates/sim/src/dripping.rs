@@ -66,6 +66,10 @@ impl World {
         self.dice.any(choices)
     }
 
+    pub fn is_muffled(&self, seat: Seat) -> bool {
+        self.meddling.dripper.is_some_and(|dripper| dripper.seat == seat)
+    }
+
     /// A dripper hides the blocks that its replica makes, and doesn't hand off.
     pub fn muffle(&self, seat: Seat, mut message: Message) -> Option<Message> {
         let Some(dripper) = self.meddling.dripper.filter(|dripper| dripper.seat.partition == seat.partition) else {

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use chimera_consensus::Proposal;
 use chimera_store::{Directory, MemoryDirectory};
-use chimera_types::{CLOCK_TOLERANCE_MS, Draft, Hash, Kind, LedgerId, PartitionId};
+use chimera_types::{Ballot, Block, CLOCK_TOLERANCE_MS, Draft, Hash, Kind, LedgerId, PartitionId};
 
 use crate::adversary::Adversary;
 use crate::cast::{ValidatorId, Weights, within_bound};
@@ -225,27 +224,27 @@ impl World {
 
     /// Just as a joint block goes out, makes one ledger deaf. Its 1b votes still count, so its partners may decide
     /// the block while it goes on without. Random cuts would seldom fall on a merge or a handover.
-    pub fn ambush(&mut self, seat: Seat, proposal: &Proposal) {
-        let header = &proposal.block.header;
+    pub fn ambush(&mut self, seat: Seat, ballot: &Ballot, block: &Block) {
+        let header = &block.header;
         let rare = !header.results.handovers.is_empty() || self.follows_merge(&header.draft);
         let chance = match (header.draft.is_merge(), rare) {
             (true, _) => 90,
             (false, true) => 40,
-            (false, false) if proposal.block.entries.is_empty() => 0,
+            (false, false) if block.entries.is_empty() => 0,
             (false, false) if self.theme.ambushes() && self.now > SECOND => 30,
             (false, false) => 3,
         };
-        let ready = (self.storm.ambush_at..self.storm.until).contains(&self.now) && proposal.ballot.sets.len() > 1;
+        let ready = (self.storm.ambush_at..self.storm.until).contains(&self.now) && ballot.sets.len() > 1;
         if !(ready && self.dice.percent(chance)) {
             return;
         }
         // After an outage timeouts are long, and the ledger must have time to go solo again.
         let length = if header.draft.is_merge() { 5 * SECOND..8 * SECOND } else { SECOND..3 * SECOND };
-        let (until, sets) = (self.now + self.dice.within(length), self.dice.shuffled(&proposal.ballot.sets));
+        let (until, sets) = (self.now + self.dice.within(length), self.dice.shuffled(&ballot.sets));
         // A leader that went deaf too would hear no votes.
         let quorums: Vec<_> = sets.iter().map(|set| self.bare_quorum(set.ledger, Some(seat.process))).collect();
         let deaf = quorums.into_iter().min_by_key(|quorum| quorum >> seat.process & 1).unwrap_or(0);
-        let traffic = Traffic::Besides(seat.partition, header.hash(), proposal.ballot.term);
+        let traffic = Traffic::Besides(seat.partition, header.hash(), ballot.term);
         self.storm.ambush_at = until;
         // The storm lasts until the merge that follows can be ambushed too.
         self.storm.until = self.storm.until.max(until + 4 * SECOND).min(self.storm.until_max);
@@ -275,6 +274,23 @@ impl World {
         let (harm, some) = (self.dice.pick(&[lose, Harm::Delay(longest), Harm::Shuffle(longest)]), self.some());
         let from = self.dice.pick(&[EVERYONE, some]);
         self.trouble(from, EVERYONE, Traffic::All, harm, until);
+    }
+
+    /// Random crashes would seldom fall between the syncs of one list's leaves, or just after its signature has left.
+    pub fn endanger_a_list(&mut self, id: ProcessId, leaves: usize) {
+        let chance = if leaves > 1 { 40 } else { 2 };
+        if self.now < self.storm.until && self.storm.mix.contains(&Fault::Crash) && self.dice.below(1_000) < chance {
+            let at = self.now + self.dice.within(0..self.processes[id].sync_time_max);
+            self.schedule(at, Event::PowerCut(id));
+        }
+    }
+
+    pub fn cut_power(&mut self, id: ProcessId) {
+        if self.now < self.storm.until && self.processes[id].up {
+            let restart_at = self.now + self.dice.within(0..SECOND);
+            self.crash(id, true);
+            self.schedule(restart_at, Event::Restart(id));
+        }
     }
 
     pub fn crash_until(&mut self, id: ProcessId, until: Micros) {

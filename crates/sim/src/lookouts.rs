@@ -5,6 +5,7 @@ use std::time::Duration;
 use chimera_consensus::{Errands, Herald, Pulse, Tidings};
 use chimera_types::Identity;
 
+use crate::convoying::EngineInput;
 use crate::process::ProcessId;
 use crate::questions::ReadInput;
 use crate::world::{Event, Micros, Seat, World};
@@ -16,6 +17,7 @@ pub enum Sight {
     PeerDown(Identity),
     Timer,
     Reads(ReadInput),
+    Engine(EngineInput),
 }
 
 impl World {
@@ -50,6 +52,7 @@ impl World {
                 self.reads_lose(id, peer)?;
             }
             Sight::Reads(input) => self.take_read_input(id, input)?,
+            Sight::Engine(input) => return self.take_engine_input(id, input),
             Sight::Timer => {
                 process.lookout.tick(process.now(self.now));
                 let next = process.lookout.deadline().as_micros() as Micros;

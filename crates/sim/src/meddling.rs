@@ -165,6 +165,13 @@ impl World {
 
     /// The leader's own replica learns of the block as all others do.
     pub fn propose_to_all(&mut self, seat: Seat, ballot: &Ballot, block: Block) {
+        if ballot.is_joint() && self.replica(seat).is_some_and(|replica| replica.is_lent()) {
+            self.propose_in_a_convoy(seat, ballot, Arc::new(block.clone()));
+            // A captain may send it the old way as well.
+            if self.dice.percent(70) {
+                return;
+            }
+        }
         self.propose_to(seat, EVERYONE, ballot, block);
     }
 

@@ -13,6 +13,7 @@ use chimera_types::{Hash, Height, Identity, LedgerId, MemoryHandovers, Network, 
 use crate::adversary::Adversary;
 use crate::ageing::WatchedPieceStore;
 use crate::cast::{Cast, KEYS, ValidatorId};
+use crate::convoying::Engine;
 use crate::decay::Contents;
 use crate::dice::Dice;
 use crate::lookouts::Sight;
@@ -67,6 +68,7 @@ pub struct Process {
     /// Counts its crashes.
     pub life: u32,
     pub lookout: Lookout,
+    pub engine: Option<Engine>,
     pub reads: Reads,
     /// The timer of those.
     pub reads_at: Option<Micros>,
@@ -125,6 +127,7 @@ impl Process {
             up: false,
             life: 0,
             lookout: Lookout::default(),
+            engine: None,
             reads: Reads::new(secret.identity(), 0),
             reads_at: None,
             hosts: BTreeMap::new(),
@@ -193,6 +196,7 @@ impl World {
         self.processes[id].lookout = Lookout::new(self.processes[id].life.into(), Duration::from_micros(self.now));
         self.schedule_sight(self.now, id, Sight::Timer);
         self.processes[id].decisions = Default::default();
+        self.start_engine(id);
         self.recall_births(id);
         self.open_wanted(id)
     }
@@ -351,6 +355,7 @@ impl World {
             return;
         }
         self.trace(|| format!("{} crashes, power lost: {power_lost}", self.processes[id].name));
+        self.stop_engine(id, power_lost);
         let process = &mut self.processes[id];
         (process.life, process.paused_until, process.parcels) = (process.life + 1, 0, Vec::new());
         process.sides = Sides::default();

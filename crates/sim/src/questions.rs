@@ -116,8 +116,9 @@ impl World {
         let process = &self.processes[seat.process];
         let host = &process.hosts[&seat.partition];
         let is_two_a = |message: &_| matches!(message, chimera_consensus::Message::Vote(vote, _) if vote.statement.kind == Kind::TwoA);
-        if *kind != Kind::TwoA || process.adversary.is_some() || host.held.iter().any(|(.., message)| is_two_a(message))
-        {
+        let holds_another = host.held.iter().any(|(.., message)| is_two_a(message))
+            || process.engine.as_ref().is_some_and(|engine| engine.holds_a_two_a(seat.partition));
+        if *kind != Kind::TwoA || process.adversary.is_some() || holds_another {
             return Ok(());
         }
         let sets = host.replica.sets();

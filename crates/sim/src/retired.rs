@@ -178,6 +178,10 @@ impl World {
             Message::Blocks { blocks, .. } => blocks,
             _ => return Ok(()),
         };
+        self.check_height_told(seat, to, blocks.iter().map(|block| block.header.draft.height).max().unwrap_or(0))
+    }
+
+    pub fn check_height_told(&self, seat: Seat, to: &[Identity], height: Height) -> Verdict {
         let sets = self.processes[seat.process].hosts[&seat.partition].replica.sets();
         let serves = |peer: &Identity, id: SetId| sets.get(id).is_some_and(|set| set.weight_of(peer) > 0);
         for peer in to.iter().filter(|peer| self.cast.cards.iter().any(|card| card.identity == **peer)) {
@@ -187,8 +191,7 @@ impl World {
             let earlier = |latest: SetId| (0..latest.epoch).map(move |epoch| SetId { epoch, ..latest });
             let retired = sets.latest_ids().into_iter().filter(|id| !id.is_unknown()).flat_map(earlier);
             let last = retired.filter(|&id| serves(peer, id)).filter_map(last_block).max().unwrap_or(0);
-            let too_new = blocks.iter().map(|block| block.header.draft.height).find(|&height| height > last);
-            ensure!(in_office || too_new.is_none(), "P8: {} left at {last}, and got {too_new:?}", self.name_of(peer));
+            ensure!(in_office || height <= last, "P8: {} left at {last}, and got {height}", self.name_of(peer));
         }
         Ok(())
     }

@@ -26,6 +26,9 @@ impl World {
         self.trace_cast();
         self.heal()?;
         self.order_stock();
+        if self.timing.beat.is_some() && self.dice.percent(60) {
+            self.make_a_faulty_captain()?;
+        }
         self.rage(10 * SECOND)?;
         self.heal()?;
         if let Some(newcomer) = self.cast.newcomer.take() {
@@ -200,7 +203,11 @@ impl World {
                 strike_at = self.now + self.dice.within(0..2 * self.storm.mean_gap);
             }
             (0..self.dice.pick(&[1, 1, 3])).try_for_each(|_| self.order_something())?;
+            if self.timing.beat.is_some() && self.dice.percent(15) {
+                self.order_in_every_shared_partition();
+            }
             self.sabotage();
+            self.lie_about_terms();
             self.merge_needlessly();
             self.send_orders()?;
             let gap = self.dice.within(0..2 * order_gap);
@@ -402,6 +409,7 @@ impl World {
         while let Err(obstacle) = met(self) {
             ensure!(self.now < deadline, "no progress toward \"{goal}\": {obstacle}");
             self.sabotage();
+            self.lie_about_terms();
             self.merge_needlessly();
             self.gorge();
             self.send_orders()?;

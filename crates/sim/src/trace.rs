@@ -1,8 +1,10 @@
 //! Prints a run, a line for each event: `MILLISECONDS PROCESS/PARTITION WHAT`.
 
+use chimera_consensus::convoy::{Cargo, ConvoyId, Signal};
 use chimera_consensus::{Message, Output};
 use chimera_types::{Ballot, Block, Identity, Quorum, Statement};
 
+use crate::process::ProcessId;
 use crate::world::{MS, Seat, World};
 
 fn ballot(ballot: &Ballot) -> String {
@@ -78,6 +80,34 @@ impl World {
 
     pub fn trace_message(&self, seat: Seat, from: &Identity, received: &Message) {
         self.trace_seat(seat, || format!("<{} {}", self.name_of(from), message(received)));
+    }
+
+    pub fn trace_signal(&self, id: ProcessId, from: &Identity, signal: &Signal) {
+        let name = |convoy: &ConvoyId| format!("{}#{:x}", self.name_of(&convoy.captain), convoy.number % (1 << 36));
+        let leaf = |cargo: &Cargo| {
+            let kind = if cargo.block.is_some() { "" } else { " tip" };
+            let (ballot, quorums) = (ballot(&cargo.ballot), quorums(&cargo.quorums));
+            format!(" /{} {ballot} h{} {:?}{kind}{quorums};", cargo.partition, cargo.height, cargo.hash)
+        };
+        let describe = || match signal {
+            Signal::Slice(slice) => {
+                format!("Slice {}{}", name(&slice.head.id), String::from_iter(slice.cargo.iter().map(|it| leaf(it))))
+            }
+            Signal::Shares { convoy, kind, shares } => {
+                format!("Shares {} {kind:?} {:?}", name(convoy), Vec::from_iter(shares.iter().map(|it| it.set.ledger)))
+            }
+            Signal::Sums { convoy, kind, sums } => {
+                format!("Sums {} {kind:?} {:?}", name(convoy), Vec::from_iter(sums.iter().map(|it| it.0.set.ledger)))
+            }
+            Signal::Delivery { convoy, parcels } => {
+                let parcels =
+                    parcels.iter().map(|it| format!(" /{} {};", it.partition, statement(&it.decision.statement)));
+                format!("Delivery {}{}", name(convoy), String::from_iter(parcels))
+            }
+            Signal::Lacks { convoy, kind, lists } => format!("Lacks {} {kind:?} {lists:?}", name(convoy)),
+            other => format!("{other:?}"),
+        };
+        self.trace(|| format!("{} <{} {}", self.processes[id].name, self.name_of(from), describe()));
     }
 
     pub fn trace_output(&self, seat: Seat, output: &Output) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chimera_consensus::{Message, Note, Output};
 use chimera_node::Replica;
-use chimera_types::{Hash, Identity};
+use chimera_types::{Hash, Identity, Vote};
 
 use crate::world::{Input, MS, Micros, Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -37,12 +37,16 @@ impl World {
             Input::PeerDown(peer) => {
                 self.trace_seat(seat, || format!("loses {}", self.name_of(&peer)));
                 self.host(seat).replica.peer_down(peer, now);
+                if self.host(seat).replica.base_term().is_none() {
+                    self.processes[seat.process].engine.iter_mut().for_each(|engine| engine.convoys.peer_down(peer));
+                }
             }
             Input::Timer if self.host(seat).timer_at.take_if(|due| *due <= at).is_none() => return Ok(()),
             Input::Timer => {}
             Input::DiskDone => {
                 self.host(seat).job.take().map(|job| job.run()).transpose().map_err(|error| error.to_string())?;
-                return self.drive_disk(seat);
+                self.drive_disk(seat)?;
+                return self.release_signed(seat.process);
             }
             Input::SnapshotDone(job) => {
                 let replica = &mut self.host(seat).replica;
@@ -61,6 +65,15 @@ impl World {
     }
 
     pub fn turn(&mut self, seat: Seat) -> Verdict {
+        self.take_turn(seat, true)
+    }
+
+    /// After a visit of the engine, a replica gets no tick that it doesn't ask for.
+    pub fn turn_for_engine(&mut self, seat: Seat) -> Verdict {
+        self.take_turn(seat, false)
+    }
+
+    fn take_turn(&mut self, seat: Seat, must_tick: bool) -> Verdict {
         self.scrub(seat);
         let now = self.processes[seat.process].now(self.now);
         let process = &mut self.processes[seat.process];
@@ -69,7 +82,9 @@ impl World {
         process.sides.births.begin_left_sides(replica, now);
         host.relayer.before_tick(replica, Duration::from_micros(self.now));
         process.reads.attend(replica, now);
-        replica.tick(now);
+        if must_tick || replica.wants_tick() {
+            replica.tick(now);
+        }
         for output in replica.outputs() {
             self.trace_output(seat, &output);
             self.host(seat).relayer.observe(&output);
@@ -83,6 +98,7 @@ impl World {
         self.drive_disk(seat)?;
         self.carry_parcels(seat);
         self.attend(seat);
+        self.tell_engine(seat);
         // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
         let soonest = self.now + MS / 10;
         let host = self.host(seat);
@@ -220,9 +236,7 @@ impl World {
         let completed = self.host(seat).replica.disk_mut().completed();
         while let Some((_, to, message)) = self.host(seat).held.pop_front_if(|(ticket, ..)| *ticket <= completed) {
             if let Message::Vote(vote, _) = &message {
-                self.store_last_votes(seat, |replica| replica.note_last_vote(vote));
-                self.note_logged_vote(seat, &vote.statement);
-                self.check_row_before(seat, &vote.statement)?;
+                self.note_synced_vote(seat, vote)?;
             }
             self.emit(seat, &to, message)?;
         }
@@ -237,6 +251,13 @@ impl World {
             self.schedule_input(done_at, seat, Input::DiskDone);
         }
         Ok(())
+    }
+
+    /// The vote is about to leave, alone or in a list.
+    pub fn note_synced_vote(&mut self, seat: Seat, vote: &Vote) -> Verdict {
+        self.store_last_votes(seat, |replica| replica.note_last_vote(vote));
+        self.note_logged_vote(seat, &vote.statement);
+        self.check_row_before(seat, &vote.statement)
     }
 
     fn store_last_votes(&mut self, seat: Seat, news: impl FnOnce(&mut Replica) -> Option<Vec<u8>>) {
@@ -275,7 +296,7 @@ impl World {
         if let Message::Proposal(proposal) = &message
             && proposal.route.aggregators[0] == self.processes[seat.process].secret.identity()
         {
-            self.ambush(seat, proposal);
+            self.ambush(seat, &proposal.ballot, &proposal.block);
         }
         Ok(())
     }

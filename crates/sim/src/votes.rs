@@ -28,6 +28,8 @@ pub struct Signatures {
     /// Those that wait for a sync, or that a crash has taken before it.
     unsent: BTreeMap<Hash, Group>,
     sent: BTreeMap<Hash, Group>,
+    /// The votes that were judged in longer lists, by the digest of each alone. The simulator's forgers sum up such signatures.
+    listed: BTreeMap<Hash, Group>,
     /// When each was made, and in which life of its process.
     recent: VecDeque<(Micros, ValidatorId, Hash, u32)>,
     one_bs: BTreeMap<(PartitionId, Statement), Group>,
@@ -61,6 +63,9 @@ impl World {
         self.release(process, list.place(0, *salt).digest(first, self.network.domain(*partition), *partition))?;
         for (partition, statement, _) in leaves {
             let seat = Seat { process, partition: *partition };
+            if leaves.len() > 1 {
+                *self.signatures.listed.entry(statement.digest(&self.network, *partition)).or_default() |= 1 << process;
+            }
             match statement.kind {
                 Kind::OneB => {
                     *self.signatures.one_bs.entry((*partition, statement.clone())).or_default() |= 1 << process
@@ -102,7 +107,7 @@ impl World {
 
     /// Call this before anything else judges what a replica has concluded, and after each event.
     pub fn check_signatures(&mut self) -> Verdict {
-        let (cast, Signatures { unsent, sent, recent, .. }) = (&self.cast, &mut self.signatures);
+        let (cast, Signatures { unsent, sent, listed, recent, .. }) = (&self.cast, &mut self.signatures);
         for signing in take_signings() {
             let (Signing::Made(_, digest) | Signing::Accepted(_, digest)) = signing;
             let is_unsent = |&id: &ValidatorId| cast.is_correct(id) && sent.get(&digest).unwrap_or(&0) >> id & 1 == 0;
@@ -115,7 +120,9 @@ impl World {
                     }
                 }
                 Signing::Accepted(keys, _) => {
-                    let Some(voters) = unsent.get(&digest) else { continue };
+                    let Some(voters) = unsent.get(&digest).map(|all| all & !listed.get(&digest).unwrap_or(&0)) else {
+                        continue;
+                    };
                     if let Some(voter) = keys.iter().filter_map(holder).find(|id| voters >> id & 1 == 1) {
                         return Err(format!(
                             "v{voter}'s signature on {digest:?} counts, and its vote was never judged"

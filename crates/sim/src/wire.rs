@@ -1,10 +1,13 @@
 //! The network. As with the real transport, a sender hears sooner or later of every loss.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use chimera_consensus::Message;
+use chimera_consensus::convoy::{Cargo, Signal};
 use chimera_types::{Hash, Identity, Kind, PartitionId};
 
+use crate::convoying::EngineInput;
 use crate::lookouts::Sight;
 use crate::process::ProcessId;
 use crate::world::{Input, MS, Micros, Seat, World};
@@ -58,12 +61,15 @@ struct Connection {
 #[derive(Default)]
 pub struct Wire {
     pub troubles: Vec<Trouble>,
-    connections: BTreeMap<(Seat, ProcessId), Connection>,
+    connections: BTreeMap<(Sender, ProcessId), Connection>,
 }
 
-impl Trouble {
-    fn hits(&self, seat: Seat, to: ProcessId, message: &Message) -> bool {
-        let matches = match (self.traffic, message) {
+/// A process, and which of its replicas if it isn't its engine.
+type Sender = (ProcessId, Option<PartitionId>);
+
+impl Traffic {
+    fn includes(self, seat: Seat, message: &Message) -> bool {
+        match (self, message) {
             (Traffic::All, _) | (Traffic::Proposals, Message::Proposal(_)) => true,
             (Traffic::Besides(_, block, term), Message::Proposal(proposal))
                 if proposal.ballot.is_joint()
@@ -78,10 +84,30 @@ impl Trouble {
                 quorum.statement.kind == kind
             }
             _ => false,
-        };
-        matches && self.lies_between(seat.process, to)
+        }
     }
 
+    /// `leaves` are those that it bears on. One of them dooms all.
+    fn includes_signal(self, signal: &Signal, leaves: &[&Arc<Cargo>]) -> bool {
+        match (self, signal) {
+            (Traffic::All, _) | (Traffic::Proposals, Signal::Slice(_) | Signal::Delivery { .. }) => true,
+            (Traffic::Besides(_, block, term), Signal::Slice(_))
+                if let Some(leaf) = leaves.iter().find(|leaf| (leaf.ballot.term, leaf.hash) == (term, block)) =>
+            {
+                leaf.block.is_none() || leaf.quorums.iter().any(|quorum| quorum.statement.block == block)
+            }
+            (Traffic::Partition(partition) | Traffic::Besides(partition, ..), _) => {
+                leaves.iter().any(|leaf| leaf.partition == partition)
+            }
+            (Traffic::Votes(harmed), Signal::Shares { kind, .. })
+            | (Traffic::Quorums(harmed), Signal::Sums { kind, .. }) => harmed == *kind,
+            (Traffic::Quorums(Kind::TwoA), Signal::Delivery { .. }) => true,
+            _ => false,
+        }
+    }
+}
+
+impl Trouble {
     fn lies_between(&self, from: ProcessId, to: ProcessId) -> bool {
         self.from >> from & 1 == 1 && self.to >> to & 1 == 1
     }
@@ -94,42 +120,72 @@ impl World {
         holders.max_by_key(|(id, process)| (*id == from, process.camp == self.processes[from].camp)).map(|(id, _)| id)
     }
 
-    pub fn send(&mut self, seat: Seat, peer: &Identity, mut message: Message, mut delay: Micros) {
+    pub fn send(&mut self, seat: Seat, peer: &Identity, mut message: Message, delay: Micros) {
         let Some(to) = self.reached(seat.process, peer) else { return };
         self.list_the_votes(seat, &mut message);
         self.list_a_shown_vote(seat, to, &mut message);
-        let (sender, receiver) = (&self.processes[seat.process], &self.processes[to]);
-        let (from, there) = (sender.secret.identity(), Seat { process: to, ..seat });
-        if to == seat.process {
-            return self.schedule_input(self.now, seat, Input::Message(from, message.into()));
+        let (from, there) = (self.processes[seat.process].secret.identity(), Seat { process: to, ..seat });
+        let is_harmed = |_: &World, traffic: Traffic| traffic.includes(seat, &message);
+        for at in self.arrivals((seat.process, Some(seat.partition)), to, is_harmed, delay) {
+            self.schedule_input(at, there, Input::Message(from, message.clone().into()));
         }
-        let one_way = self.one_way(seat.process, to);
-        if !receiver.up {
-            return self.report_loss(seat, to, self.now + 2 * one_way + 25 * MS);
+    }
+
+    pub fn send_signal(&mut self, id: ProcessId, peer: &Identity, signal: Signal, delay: Micros) {
+        let Some(to) = self.reached(id, peer) else { return };
+        let is_harmed =
+            |world: &World, traffic: Traffic| traffic.includes_signal(&signal, &world.register.concerned(&signal));
+        for at in self.arrivals((id, None), to, is_harmed, delay) {
+            self.schedule_signal(at, id, to, signal.clone());
+        }
+    }
+
+    pub fn schedule_signal(&mut self, at: Micros, from: ProcessId, to: ProcessId, signal: Signal) {
+        let input = EngineInput::Signal(self.processes[from].secret.identity(), signal.into());
+        self.schedule_sight(at, to, Sight::Engine(input));
+    }
+
+    /// When each copy of what is sent now arrives.
+    fn arrivals(
+        &mut self,
+        sender: Sender,
+        to: ProcessId,
+        is_harmed: impl Fn(&World, Traffic) -> bool,
+        mut delay: Micros,
+    ) -> Vec<Micros> {
+        if to == sender.0 {
+            return vec![self.now];
+        }
+        let (one_way, mut arrivals) = (self.one_way(sender.0, to), Vec::new());
+        if !self.processes[to].up {
+            self.report_loss(sender, to, self.now + 2 * one_way + 25 * MS);
+            return arrivals;
         }
         delay += one_way + self.dice.within(0..MS);
         for index in 0..self.wire.troubles.len() {
             let trouble = self.wire.troubles[index];
+            let hits =
+                trouble.until > self.now && trouble.lies_between(sender.0, to) && is_harmed(self, trouble.traffic);
             match trouble.harm {
-                _ if trouble.until <= self.now || !trouble.hits(seat, to, &message) => {}
+                _ if !hits => {}
                 Harm::Lose { percent, refused } if self.dice.percent(percent) => {
-                    return self.report_loss(seat, to, if refused { self.now + 2 * one_way } else { trouble.until });
+                    self.report_loss(sender, to, if refused { self.now + 2 * one_way } else { trouble.until });
+                    return arrivals;
                 }
                 Harm::Delay(longest) => delay += self.dice.within(0..longest),
                 Harm::Shuffle(longest) if self.dice.percent(20) => {
-                    let late = self.now + delay + self.dice.within(0..longest);
-                    self.schedule_input(late, there, Input::Message(from, message.clone().into()));
+                    arrivals.push(self.now + delay + self.dice.within(0..longest));
                     if self.dice.percent(70) {
-                        return;
+                        return arrivals;
                     }
                 }
                 Harm::Lose { .. } | Harm::Shuffle(_) => {}
             }
         }
-        let connection = self.wire.connections.entry((seat, to)).or_default();
+        let connection = self.wire.connections.entry((sender, to)).or_default();
         connection.last_arrival = connection.last_arrival.max(self.now + delay);
-        let arrival = connection.last_arrival;
-        self.schedule_input(arrival, there, Input::Message(from, message.into()));
+        arrivals.push(connection.last_arrival);
+        arrivals
     }
 
     fn one_way(&self, from: ProcessId, to: ProcessId) -> Micros {
@@ -162,22 +218,33 @@ impl World {
         }
     }
 
-    fn report_loss(&mut self, seat: Seat, peer: ProcessId, at: Micros) {
-        let connection = self.wire.connections.entry((seat, peer)).or_default();
-        if connection.down_at <= self.now {
-            connection.down_at = at;
-            self.schedule_input(at, seat, Input::PeerDown(self.processes[peer].secret.identity()));
+    fn report_loss(&mut self, sender @ (process, partition): Sender, peer: ProcessId, at: Micros) {
+        let (connection, identity) =
+            (self.wire.connections.entry((sender, peer)).or_default(), self.processes[peer].secret.identity());
+        if connection.down_at > self.now {
+            return;
+        }
+        connection.down_at = at;
+        if let Some(partition) = partition {
+            return self.schedule_input(at, Seat { process, partition }, Input::PeerDown(identity));
+        }
+        self.schedule_sight(at, process, Sight::Engine(EngineInput::PeerDown(identity)));
+        // In a node the engine shares its connections with all shared partitions.
+        let shared = self.processes[process].hosts.iter().filter(|(_, host)| host.replica.base_term().is_none());
+        let talkers = shared.map(|(&partition, _)| (process, Some(partition)));
+        for talker in Vec::from_iter(talkers.filter(|&talker| self.wire.connections.contains_key(&(talker, peer)))) {
+            self.report_loss(talker, peer, at);
         }
     }
 
     /// A killed process's sockets are closed for it. Those of a machine without power time out.
     pub fn break_connections(&mut self, crashed: ProcessId, power_lost: bool) {
-        self.wire.connections.retain(|(seat, _), _| seat.process != crashed);
+        self.wire.connections.retain(|((process, _), _), _| *process != crashed);
         let peers: Vec<_> =
-            self.wire.connections.keys().filter(|(_, to)| *to == crashed).map(|(seat, _)| *seat).collect();
-        for seat in peers {
+            self.wire.connections.keys().filter(|(_, to)| *to == crashed).map(|(sender, _)| *sender).collect();
+        for sender in peers {
             let at = self.now + self.dice.within(MS..if power_lost { 1_500 * MS } else { 70 * MS });
-            self.report_loss(seat, crashed, at);
+            self.report_loss(sender, crashed, at);
         }
     }
 
@@ -185,8 +252,8 @@ impl World {
     pub fn reconnect(&mut self) {
         self.wire.troubles.clear();
         let silent = self.wire.connections.extract_if(.., |_, connection| connection.down_at == Micros::MAX);
-        for (seat, peer) in silent.map(|(ends, _)| ends).collect::<Vec<_>>() {
-            self.report_loss(seat, peer, self.now + MS);
+        for (sender, peer) in silent.map(|(ends, _)| ends).collect::<Vec<_>>() {
+            self.report_loss(sender, peer, self.now + MS);
         }
     }
 }

@@ -103,6 +103,12 @@ impl World {
         Ok(())
     }
 
+    /// So that convoys have many leaves.
+    pub fn order_in_every_shared_partition(&mut self) {
+        let shared = Vec::from_iter(self.partitions().filter(|&at| self.network.ledgers_of(at).len() > 1));
+        shared.into_iter().for_each(|partition| self.order_for_an_account(partition));
+    }
+
     pub fn order_for_an_account(&mut self, partition: PartitionId) {
         let draw = self.dice.below(100);
         let wanted = |book: &Book| !(30..42).contains(&draw) || book.hold_ms.is_some();

@@ -19,11 +19,13 @@ use crate::lookouts::Sight;
 use crate::meddling::Meddling;
 use crate::opening::{OPENING_SEEDS, Openings};
 use crate::overlap::Sightings;
+use crate::piracy::Piracy;
 use crate::process::{Process, ProcessId};
 use crate::pulling::Pulls;
 use crate::restarts::Restarts;
 use crate::rules::Rules;
 use crate::sabotage::Plot;
+use crate::signals::Register;
 use crate::stuffing::SMALL_ROOM_BYTES;
 use crate::succession::FalseState;
 use crate::suppliers::Sweep;
@@ -72,6 +74,7 @@ pub enum Event {
         sight: Sight,
     },
     Restart(ProcessId),
+    PowerCut(ProcessId),
 }
 
 pub struct World {
@@ -91,12 +94,14 @@ pub struct World {
     pub wire: Wire,
     pub storm: Storm,
     pub plot: Plot,
+    pub piracy: Piracy,
     pub meddling: Meddling,
     pub exhaustion: Option<Exhaustion>,
     pub false_state: Option<FalseState>,
     pub clients: Clients,
     pub chains: Chains,
     pub signatures: Signatures,
+    pub register: Register,
     pub books: Books,
     pub pulls: Pulls,
     pub openings: Openings,
@@ -118,7 +123,8 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
         let (has_lists, is_wide) = (seed & crate::LISTED_BIT != 0, seed & crate::WIDE_BIT != 0);
-        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT);
+        let beat = (seed & crate::CONVOY_BIT != 0).then(|| crate::convoying::draw_beat(&mut dice));
+        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT);
         chimera_types::testing::watch_signings();
         let theme = Theme::of(seed);
         let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
@@ -130,6 +136,7 @@ impl World {
                 window: dice.pick(&[4, 4, 6, 6, 8, 16]),
                 list_bytes: if has_small_limits { 512 } else { Timing::default().list_bytes },
                 room_bytes: if dice.percent(30) { SMALL_ROOM_BYTES } else { Timing::default().room_bytes },
+                beat,
                 ..Timing::default()
             },
             snapshot_work: dice.pick(&[1_500, 5_000, 20_000, if theme == Theme::Age { 5_000 } else { u64::MAX }]),
@@ -141,12 +148,14 @@ impl World {
             wire: Wire::default(),
             storm: Storm::draw(&mut dice, theme),
             plot: Plot::draw(&mut dice, theme),
+            piracy: if beat.is_some() { Piracy::draw(&mut dice) } else { Piracy::default() },
             meddling: Meddling::default(),
             exhaustion: None,
             false_state: None,
             clients: Clients::default(),
             chains: Chains::new(&cast),
             signatures: Signatures::default(),
+            register: Register::default(),
             books: Books::default(),
             pulls: Pulls::default(),
             openings: Openings::default(),
@@ -186,6 +195,7 @@ impl World {
             match event {
                 Event::Sight { process, life, sight } => self.take_sight(process, life, sight)?,
                 Event::Restart(process) => self.start(process)?,
+                Event::PowerCut(process) => self.cut_power(process),
                 Event::Input { seat, life, input } => {
                     let process = &self.processes[seat.process];
                     if process.life != life || !process.up {

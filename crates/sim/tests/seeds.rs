@@ -1,5 +1,5 @@
 use chimera_sim::{
-    JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
+    CONVOY_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
 };
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
@@ -77,5 +77,18 @@ fn a_ledger_leaves_listed_and_opened_partitions_whatever_its_partner_does() {
         let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
         assert!(failures.is_empty(), "{}", failures.join("\n"));
         assert!([Path::LeftAlone, Path::RefusedForLeaving].iter().all(|&path| survey.coverage.count(path) > 0));
+    }
+}
+
+#[test]
+fn convoys_keep_every_promise_and_their_votes_are_judged() {
+    for (first, count) in [(CONVOY_BIT, 32), (CONVOY_BIT + WIDE_BIT + OPENING_SEEDS.start, 4)] {
+        let survey = survey(first..first + count, cores(), |_| {});
+        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        for path in [Path::ListOfOneBs, Path::ListOfTwoAs, Path::ListOfTips, Path::ListOfSeveralBlocks, Path::Delivered]
+        {
+            assert!(survey.coverage.count(path) > 0, "{path:?}");
+        }
     }
 }
