@@ -18,6 +18,8 @@ pub(crate) struct Context {
     pub mirrors: bool,
     /// `None` while none of the process's partitions is busy.
     pub busiest: Option<Busiest>,
+    /// That of the process's convoys.
+    pub beat: std::time::Duration,
     /// A [`crate::Lookout`] keeps watch for this replica, so it may become dormant.
     pub has_lookout: bool,
     /// The blocks that the state has due wait for a shift of [upkeep](crate::upkeep).
@@ -42,6 +44,7 @@ impl Context {
             config,
             mirrors: false,
             busiest: None,
+            beat: Default::default(),
             has_lookout: false,
             defers_blocks: false,
             known_dark: Vec::new(),

@@ -16,8 +16,11 @@ pub const IDLE_STEP: Duration = ms(250);
 
 // Convoys.
 
-/// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator.
-pub const LATE_FOR: Duration = ms(60_000);
+/// A captain's beat doubles up to this while its voters are short of CPU.
+pub const BEAT_MAX: Duration = ms(100);
+/// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator: at
+/// first, and at most.
+pub const LATE_FOR: [Duration; 2] = [ms(2_000), ms(60_000)];
 /// Between the blocks that a captain lists for a dark ledger's partitions.
 pub const SCOUT_INTERVAL: Duration = ms(300);
 /// Between a process's questions for the term of an anchor's base chain. Changes come unasked for three times as long.

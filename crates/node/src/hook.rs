@@ -31,6 +31,11 @@ pub trait Hook: Send + 'static {
     /// Runs after each turn's outputs and requests.
     fn turn(&mut self, replica: &mut Replica, now: Now);
 
+    /// Whether a block that is executed, and not yet decided, calls for a turn.
+    fn awaits_blocks(&self) -> bool {
+        true
+    }
+
     /// The latest time for the next turn, on the clock of [`Now::monotonic`].
     fn deadline(&self) -> Option<Duration>;
 }

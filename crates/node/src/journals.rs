@@ -66,7 +66,7 @@ impl SharedLog {
         let Some(job) = self.journal.take_job() else { return Ok(()) };
         let (waiting, worker) = (std::mem::take(&mut self.waiting), self.worker.clone());
         let done = move || {
-            waiting.iter().for_each(Bell::nudge);
+            waiting.iter().for_each(Bell::on_synced);
             worker.interrupt();
         };
         match self.writes.try_in_place(job, INLINE_WRITE_MAX)? {

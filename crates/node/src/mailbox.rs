@@ -39,6 +39,8 @@ struct Wire {
     call: Option<bool>,
     /// Since when its worker has owed it that visit.
     called_at: Option<Instant>,
+    /// It has something to do once its log is synced. A listed vote is sent by the worker, and needs no visit.
+    awaits_sync: bool,
 }
 
 impl Bell {
@@ -50,6 +52,16 @@ impl Bell {
     /// Has it look at its frames and finished writes, which seldom call for a turn.
     pub(crate) fn nudge(&self) {
         self.call(false);
+    }
+
+    pub(crate) fn await_sync(&self, awaits_sync: bool) {
+        self.1.lock().awaits_sync = awaits_sync;
+    }
+
+    pub(crate) fn on_synced(&self) {
+        if self.1.lock().awaits_sync {
+            self.nudge();
+        }
     }
 
     fn call(&self, wants_turn: bool) {

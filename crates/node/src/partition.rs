@@ -313,6 +313,8 @@ impl<H: Hook> Partition<H> {
                 return Ok(Next::Stop);
             }
             self.turn_at = if is_unfinished { Duration::ZERO } else { self.deadline(replica) };
+        } else if let Some(overdue_at) = replica.decision_due() {
+            self.turn_at = self.turn_at.min(overdue_at);
         }
         self.report.turn(replica, self.started.elapsed());
         let chores = [
@@ -473,7 +475,8 @@ impl<H: Hook> Partition<H> {
         self.peers.heard(from, replica, &mut tools.links);
     }
 
-    /// Sends first, and then tells the hook. Returns whether there was anything to tell.
+    /// Sends first, and then tells the hook. Returns whether that calls for a turn, as a convoy's block doesn't while no client
+    /// waits here.
     fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         replica.disk_mut().check().map_err(anyhow::Error::msg)?;
         self.last_votes.iter_mut().try_for_each(|votes| votes.shrink(replica))?;
@@ -522,7 +525,8 @@ impl<H: Hook> Partition<H> {
             self.relayer.iter_mut().for_each(|relayer| relayer.observe(output));
             self.hook.output(replica, output, now);
         }
-        Ok(!news.is_empty())
+        let is_light = || replica.is_lent() && !self.hook.awaits_blocks();
+        Ok(news.iter().any(|output| !(matches!(output, Output::Executed { .. }) && is_light())))
     }
 
     fn show_openings(&mut self, sets: &Sets, have_changed: bool) {

@@ -128,11 +128,15 @@ impl Report {
     }
 
     pub fn turn(&mut self, replica: &Replica, now: Duration) {
-        if now < self.next_at {
+        // That costs less than another visit.
+        if now < self.next_at && !(self.is_stale && replica.is_dormant()) {
             return;
         }
-        (self.next_at, self.is_stale) = (now + PERIOD, false);
-        self.refusals.clear();
+        self.is_stale = false;
+        if now >= self.next_at {
+            self.next_at = now + PERIOD;
+            self.refusals.clear();
+        }
         let status = replica.status();
         let Repairs { gaps, pieces, diverged, .. } = status.repairs;
         self.set_levels([status.committed as i64, (gaps + pieces) as i64, diverged.into()]);

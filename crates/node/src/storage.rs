@@ -82,6 +82,7 @@ impl Storage {
     /// Keeps a message until everything appended so far is synced.
     pub fn hold(&mut self, store: &Store, letter: Letter) {
         self.held.push_back((store.ticket(), letter));
+        self.bell.await_sync(true);
     }
 
     /// Has everything appended so far synced, for a message that is kept elsewhere.
@@ -122,6 +123,8 @@ impl Storage {
         if !(awaited || due || is_large) {
             return Ok(());
         }
+        // The births are told of a new log's first sync.
+        self.bell.await_sync(!self.held.is_empty() || store.completed() == 0);
         if is_large || !journal.is_some_and(|journal| journal.cover(&self.folder, store, &self.bell)) {
             let Some(job) = store.take_job() else { return Ok(()) };
             self.logged.1 += bytes;

@@ -10,14 +10,16 @@ use std::time::Duration;
 use chimera_types::{Hash, Height, Identity, Kind, LIST_LEAVES_MAX, LedgerId, PartitionId, SetId, Signers, VoteSalt};
 
 use super::absences::Absences;
+use super::beat::Beat;
 use super::manifest::Manifest;
+use super::offences::Offences;
 use super::regroup::{Turnout, regroup};
 use super::reigns::Reigns;
 use super::route::Route;
 use super::voyage::Voyage;
 use super::wire::{Cargo, ConvoyId, Head, Signal};
-use super::{Fleet, Turn};
-use crate::durations::{LATE_FOR, MARGIN_MAX, MARGIN_MIN, SETTLE_INTERVAL};
+use super::{Fleet, Own, Turn};
+use crate::durations::{MARGIN_MAX, MARGIN_MIN, SETTLE_INTERVAL};
 use crate::placement::AGGREGATORS_MAX;
 use crate::replica::Offered;
 use crate::{Now, WINDOW};
@@ -29,7 +31,6 @@ const HEAVY_BYTES: usize = 256 << 10;
 const BLOCKS_PER_TIP_MAX: Height = WINDOW * 3 / 8;
 /// By then the partitions have begun terms of their own.
 const ATTEMPTS_MAX: u32 = 6;
-const CONVOYS_PER_AVERAGE: u32 = 8;
 
 /// The blocks of a beat that travel together.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,8 @@ enum Lane {
 struct Sent {
     lacks: BTreeMap<(Kind, SetId, Identity), Signers>,
     attempt: u32,
+    /// It is of [`Lane::First`], where lateness is nobody's fault.
+    is_first: bool,
     /// Who has said that it can sign this one, and who has said so of an earlier one and not signed.
     expected: BTreeSet<Identity>,
     passed_over: BTreeSet<Identity>,
@@ -72,13 +75,11 @@ pub(super) struct Captain {
     number: u64,
     sent: BTreeMap<ConvoyId, Sent>,
     tips: BTreeMap<SetId, Tips>,
-    /// How long an anchor's own quorum of first votes usually takes. A partner can't lengthen that.
-    usual: Duration,
-    /// Until when these are avoided.
-    late: BTreeMap<LedgerId, Duration>,
-    stragglers: BTreeMap<PartitionId, Duration>,
-    failed: BTreeMap<Identity, Duration>,
-    /// Those whose connection has broken are avoided only until they vote again.
+    beat: Beat,
+    late: Offences<LedgerId>,
+    stragglers: Offences<PartitionId>,
+    failed: Offences<Identity>,
+    /// Aggregators that have failed, or whose connection has broken, are also avoided until they vote again.
     broken: BTreeSet<Identity>,
     absences: Absences,
 }
@@ -90,10 +91,7 @@ impl Captain {
             return;
         };
         self.due.insert(partition, due);
-        // Beats fall on multiples of the wall clock, so that a voter gets several captains' convoys in one wake-up.
-        let (at, beat_ms) = (due.max(now.monotonic), beat.as_millis().max(1) as u64);
-        let wall_ms = now.wall_ms.saturating_add((at - now.monotonic).as_millis() as u64);
-        let at = at + Duration::from_millis(beat_ms - wall_ms % beat_ms);
+        let at = self.beat.next(due, beat, now);
         self.beat_at = Some(self.beat_at.map_or(at, |other| other.min(at)));
     }
 
@@ -111,6 +109,10 @@ impl Captain {
         {
             sent.lacks.insert((kind, *set, from), lacks.clone());
         }
+    }
+
+    pub fn beat_length(&self, own: &Own, now: Now) -> Duration {
+        self.beat.length(own.beat, now.monotonic)
     }
 
     pub fn on_broken(&mut self, peer: Identity) {
@@ -144,7 +146,7 @@ impl Captain {
             let mut lanes = BTreeMap::<_, Vec<_>>::new();
             for (_, cargo) in tips.leaves.into_values() {
                 let tip = Cargo { block: None, quorums: Vec::new(), ..Cargo::clone(&cargo) };
-                lanes.entry(self.lane(&tip)).or_default().push(tip);
+                lanes.entry(self.lane(&tip, now)).or_default().push(tip);
             }
             lanes.into_values().for_each(|cargo| self.send(turn, reigns, anchor, cargo, Sent::default, &mut convoys));
         }
@@ -153,9 +155,9 @@ impl Captain {
 
     fn beat(&mut self, turn: &mut Turn<impl Fleet>, reigns: &mut Reigns, convoys: &mut Vec<Manifest>) {
         let (now, beat) = (turn.now, turn.own.beat);
-        self.late.retain(|_, until| now.monotonic < *until);
-        self.stragglers.retain(|_, until| now.monotonic < *until);
-        self.failed.retain(|_, until| now.monotonic < *until);
+        self.late.sweep(now.monotonic);
+        self.stragglers.sweep(now.monotonic);
+        self.failed.sweep(now.monotonic);
         self.absences.sweep(now.monotonic);
         let (mut lanes, mut unheard) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
         for (partition, due) in std::mem::take(&mut self.due) {
@@ -172,7 +174,7 @@ impl Captain {
                 next = offered.as_ref().and_then(|(_, next)| *next);
                 match offered.map(|(offered, _)| offered) {
                     Some(Offered::Cargo { cargo, is_first }) => {
-                        let lane = if is_first { Lane::First } else { self.lane(&cargo) };
+                        let lane = if is_first { Lane::First } else { self.lane(&cargo, now.monotonic) };
                         lanes.entry((anchor, lane)).or_default().push(cargo);
                     }
                     Some(Offered::AwaitsReports(voters)) => unheard.entry(anchor).or_default().extend(voters),
@@ -182,16 +184,23 @@ impl Captain {
             self.set_due(partition, next, beat, now);
         }
         unheard.into_iter().for_each(|(anchor, voters)| reigns.call(anchor, voters, now.monotonic, turn.errands));
-        for ((anchor, _), cargo) in lanes {
-            self.send(turn, reigns, anchor, cargo, Sent::default, convoys);
+        for ((anchor, lane), cargo) in lanes {
+            self.send(
+                turn,
+                reigns,
+                anchor,
+                cargo,
+                || Sent { is_first: lane == Lane::First, ..Sent::default() },
+                convoys,
+            );
         }
     }
 
-    fn lane(&self, cargo: &Cargo) -> Lane {
-        let late = cargo.ballot.ledgers().filter(|ledger| self.late.contains_key(ledger)).collect();
+    fn lane(&self, cargo: &Cargo, now: Duration) -> Lane {
+        let late = cargo.ballot.ledgers().filter(|ledger| self.late.bars(ledger, now)).collect();
         match () {
             _ if bytes_of(cargo) > HEAVY_BYTES => Lane::Heavy(cargo.partition),
-            _ if self.stragglers.contains_key(&cargo.partition) => Lane::Straggling(late),
+            _ if self.stragglers.bars(&cargo.partition, now) => Lane::Straggling(late),
             _ => Lane::Usual(late),
         }
     }
@@ -208,7 +217,8 @@ impl Captain {
     ) {
         let own = &*turn.own;
         let Some(anchorage) = reigns.anchorages.get(&anchor).filter(|it| it.captain() == own.me) else { return };
-        let is_fit = |member: &&Identity| !self.failed.contains_key(member) && !self.broken.contains(member);
+        let is_fit =
+            |member: &&Identity| !self.failed.bars(member, turn.now.monotonic) && !self.broken.contains(member);
         let others = anchorage.placement.regions.iter().filter(|region| !region.members.contains(&own.me));
         let others = others.filter_map(|region| region.members.iter().find(is_fit));
         let aggregators = Vec::from_iter([&own.me].into_iter().chain(others).take(AGGREGATORS_MAX).copied());
@@ -216,7 +226,7 @@ impl Captain {
         while let Some(first) = cargo.peek() {
             let (sent, first_vote) = (sent(), if first.block.is_some() { Kind::OneB } else { Kind::TwoA });
             let patience =
-                (own.round_trip_max + MARGIN_MIN).max(3 * self.usual) * (1 << sent.attempt.saturating_sub(1));
+                (own.round_trip_max + MARGIN_MIN).max(3 * self.beat.usual()) * (1 << sent.attempt.saturating_sub(1));
             // The clock keeps a restarted captain from using a number again.
             self.number = (self.number + 1).max(turn.now.wall_ms << 16);
             let (id, patience_ms) =
@@ -236,14 +246,15 @@ impl Captain {
     }
 
     /// Notes what the votes on one of its convoys have come to.
-    pub fn on_votes(&mut self, voyage: &Voyage, now: Duration) {
+    pub fn on_votes(&mut self, voyage: &Voyage, own: &Own, now: Duration) {
         let Manifest { head, cargo, lists } = &voyage.manifest;
         let has_voted = |set: &&SetId| voyage.summing.as_ref().is_some_and(|it| it.has_sum(head.first_vote, **set));
         lists.keys().filter(has_voted).for_each(|&set| self.absences.on_present(set, voyage.arrived_at));
         let (Some(sent), Some(summing)) = (self.sent.get_mut(&head.id), &voyage.summing) else { return };
         if !sent.is_timed && summing.has_sum(head.first_vote, head.anchor) {
             sent.is_timed = true;
-            self.usual = (self.usual * (CONVOYS_PER_AVERAGE - 1) + (now - voyage.arrived_at)) / CONVOYS_PER_AVERAGE;
+            let round_trip = Route::of(&voyage.manifest, &own.network).and_then(|route| route.quorum_round_trip());
+            self.beat.on_quorum(now - voyage.arrived_at, round_trip.unwrap_or(own.round_trip_max), now);
         }
         let is_decided = |cargo: &Cargo| cargo.ballot.sets.iter().all(|&set| summing.has_sum(Kind::TwoA, set));
         for (leaf, cargo) in cargo.iter().enumerate().filter(|_| summing.has_sum(Kind::TwoA, head.anchor)) {
@@ -283,29 +294,41 @@ impl Captain {
         }
         if sent.rounds == 0 {
             self.broken.retain(|peer| !heard.contains(peer));
-            self.blame_aggregators(turn, voyage, &heard);
+            if !sent.is_first {
+                self.blame_aggregators(turn, voyage, &heard);
+            }
+        }
+        for tip in sent.decided.iter().map(|&leaf| &cargo[leaf]).filter(|cargo| cargo.block.is_none()) {
+            turn.fleet.visit(tip.partition, |replica| replica.on_tip_listed(tip));
         }
         if lists.keys().all(|&set| summing.has_sum(kind, set)) {
             self.sent.extend((kind == Kind::OneB).then_some((head.id, Sent { rounds: 1, ..sent })));
             return;
         }
         for (&set, _) in turnouts.iter().filter(|(_, turnout)| !turnout.is_present()) {
-            self.late.insert(set.ledger, now + LATE_FOR);
+            if !sent.is_first {
+                self.late.note(set.ledger, now);
+            }
             self.absences.on_absent(set, voyage.arrived_at, now);
         }
         let open = (0..cargo.len()).filter(|leaf| !sent.decided.contains(leaf) && sent.attempt < ATTEMPTS_MAX);
         let open = open.map(|leaf| (leaf, &cargo[leaf].ballot.sets[..])).collect();
         for group in regroup(&open, &turnouts) {
             let is_sound = group.short.is_empty();
-            if group.short.iter().any(|set| !self.late.contains_key(&set.ledger)) {
-                self.stragglers.extend(group.leaves.iter().map(|&leaf| (cargo[leaf].partition, now + LATE_FOR)));
+            if !sent.is_first && group.short.iter().any(|set| !self.late.bars(&set.ledger, now)) {
+                group.leaves.iter().for_each(|&leaf| self.stragglers.note(cargo[leaf].partition, now));
             }
             let again =
                 |&leaf: &usize| turn.fleet.visit(cargo[leaf].partition, |it| it.offer_again(&cargo[leaf], is_sound))?;
             let (leaves, attempt) = (group.leaves.iter().filter_map(again).collect(), sent.attempt + 1);
             let (expected, passed_over) = (&group.expected, &sent.passed_over);
-            let next =
-                || Sent { attempt, expected: expected.clone(), passed_over: passed_over.clone(), ..Sent::default() };
+            let next = || Sent {
+                attempt,
+                is_first: sent.is_first,
+                expected: expected.clone(),
+                passed_over: passed_over.clone(),
+                ..Sent::default()
+            };
             self.send(turn, reigns, head.anchor, leaves, next, convoys);
         }
     }
@@ -319,8 +342,11 @@ impl Captain {
         let served = Vec::from_iter(live.flat_map(|roster| route.served(roster)));
         for (place, aggregator) in head.aggregators.iter().enumerate().skip(1) {
             let mut others = served.iter().filter(|(by, member)| *by == place && member != aggregator).peekable();
-            if !heard.contains(aggregator) || (others.peek().is_some() && !others.any(|(_, it)| heard.contains(it))) {
-                self.failed.insert(*aggregator, turn.now.monotonic + LATE_FOR);
+            if !heard.contains(aggregator) {
+                self.failed.note(*aggregator, turn.now.monotonic);
+                self.broken.insert(*aggregator);
+            } else if others.peek().is_some() && !others.any(|(_, it)| heard.contains(it)) {
+                self.failed.note_grave(*aggregator, turn.now.monotonic);
             }
         }
     }

@@ -14,7 +14,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `reigns.rs` | who is each anchor's captain, the reports to a new one, and what its base chain is told of it |
-//! | `captain.rs`, `regroup.rs` | beats, lists of tips, and new lists for what has missed its quorums |
+//! | `captain.rs`, `regroup.rs` | convoys, lists of tips, and new lists for what has missed its quorums |
+//! | `beat.rs`, `offences.rs` | how often a captain sends one, and whom it keeps apart |
 //! | `absences.rs` | the sets that a captain takes for dark |
 //! | `manifest.rs`, `route.rs` | a convoy's lists, each validator's slice of them, and its aggregator |
 //! | `voyage.rs` | a validator's votes on one convoy, and the quorums that it takes from it |
@@ -24,10 +25,12 @@
 //! | `following.rs` | a follower's deliveries |
 
 mod absences;
+mod beat;
 mod berths;
 mod captain;
 mod following;
 mod manifest;
+mod offences;
 mod regroup;
 mod reigns;
 mod route;
@@ -184,11 +187,13 @@ impl Convoys {
     pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Now) {
         let id = replica.sets().partition();
         if let Some((ledger, term)) = replica.base_term() {
+            replica.keep_beat(self.beat(now));
             return self.set_base_term(ledger, term, now);
         }
         let Some((anchor, are_sets_new)) = replica.anchor_set() else { return };
         let seat = |is_new: bool| (is_new.then(|| replica.captains()), replica.validators().collect());
         let anchorage = self.reigns.anchor(id, are_sets_new, anchor, seat);
+        replica.keep_beat(self.captain.beat_length(&self.own, now));
         replica.review_loan(now);
         replica.follow_captain(anchorage.captain(), anchorage.term, now);
         if let Some(conduct) = replica.take_conduct(anchor.ledger) {
@@ -205,6 +210,11 @@ impl Convoys {
     /// In place of [`Convoys::attend`], for a base chain that runs on another thread. See [`Replica::base_term`].
     pub fn set_base_term(&mut self, ledger: LedgerId, term: u32, now: Now) {
         self.reigns.on_base_chain(ledger, term, now.monotonic, &mut self.errands);
+    }
+
+    /// For [`Replica::keep_beat`] of such a base chain.
+    pub fn beat(&self, now: Now) -> Duration {
+        self.captain.beat_length(&self.own, now)
     }
 
     /// The process no longer runs a partition.
@@ -349,7 +359,7 @@ impl Convoys {
             self.scrutiny.relay(turn, voyage, &mut self.early);
             voyage.advance(turn);
             self.reigns.on_convoy(&voyage.manifest.head, voyage.arrived_at);
-            self.captain.on_votes(voyage, now.monotonic);
+            self.captain.on_votes(voyage, turn.own, now.monotonic);
             self.awaited.extend(voyage.awaited().map(|partition| (partition, id)));
         }
     }

@@ -1,6 +1,7 @@
 //! Which aggregator serves whom. Every validator derives the same from a convoy's head and the sets.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use chimera_types::{Identity, Network, SetId};
 
@@ -32,6 +33,16 @@ impl<'a> Route<'a> {
             let place_of = move |member| aggregators.iter().position(|it| it == member).unwrap_or(nearest);
             region.members.iter().map(move |member| (place_of(member), *member))
         })
+    }
+
+    /// The captain's round trip within which a quorum of the anchor lies, if the genesis has that.
+    pub fn quorum_round_trip(&self) -> Option<Duration> {
+        let (anchor, mut voters) = (self.manifest.lists[&self.manifest.head.anchor].roster.as_ref()?, Vec::new());
+        for region in &anchor.regions {
+            let trip = Duration::from_millis(self.network.round_trip_ms(self.regions[0], &region.name)?.into());
+            voters.extend(region.seats.iter().map(|&seat| (trip, seat)));
+        }
+        anchor.nearest_quorum(0, &voters).map(|(radius, _)| radius)
     }
 
     /// For each aggregator, those of its validators that have a leaf of a list, and so need that list's sum.

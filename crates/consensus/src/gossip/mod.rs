@@ -77,6 +77,10 @@ impl Gossip {
 
     pub fn send_status(&self, around: &mut Surroundings, to: impl IntoIterator<Item = Identity>, reply: bool) {
         let Facts { cx, chain, pacemaker, voter, rejoin, followers, snapshots, .. } = around.facts;
+        let to = BTreeSet::from_iter(to.into_iter().filter(|peer| *peer != cx.me));
+        if to.is_empty() {
+            return;
+        }
         let report = |&ledger: &LedgerId| {
             let (set, (term, round)) = (cx.sets().latest(ledger).id, pacemaker.view(ledger));
             let (line, disputed) = (cx.sets().line(set).unwrap_or(Hash::ZERO), cx.members.is_disputed(ledger));
@@ -86,7 +90,7 @@ impl Gossip {
         let sides: Vec<_> = cx.ledgers().iter().map(report).collect();
         let others = snapshots.newest_quorum().into_iter().chain(chain.overlap_quorums(cx.sets()));
         let quorums = distinct(highest_quorums(cx, chain, pacemaker).chain(others));
-        for peer in to.into_iter().filter(|peer| *peer != cx.me).collect::<BTreeSet<_>>() {
+        for peer in to {
             let votes = self.last_votes.get(&peer).cloned().into_iter().chain(self.listed.last_of(&peer));
             let your_vote = votes.max_by_key(|(at, _)| *at).map(|(_, vote)| vote);
             let quorums = if followers.knows(cx, around.app, &peer) { quorums.clone() } else { Vec::new() };

@@ -248,7 +248,11 @@ impl Mempool {
             let mut item = Tracked { awaited, ..Tracked::new(entry, hash, role, admission, now) };
             if waits {
                 item.offer_at += item.turn_delay(around.cx, around.patience);
-                item.left_until = now + leaders_turn(around.cx, around.patience);
+                // A captain's silence is nothing to watch for.
+                item.left_until = match around.routes.values().any(|route| around.cx.members.is_lent(&route.ballot)) {
+                    true => item.offer_at,
+                    false => now + leaders_turn(around.cx, around.patience),
+                };
             }
             self.track(item);
         }

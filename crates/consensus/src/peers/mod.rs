@@ -415,10 +415,6 @@ impl FailureDetector {
         self.ambient_delay
     }
 
-    pub fn common_delay(&self) -> Duration {
-        self.common_delay.min(self.ambient_delay)
-    }
-
     /// How long anything may be overdue before its sender is suspected.
     pub fn margin(&self, cx: &Context) -> Duration {
         self.measured_margin(cx).max(self.announced.0 * u32::from(self.expects_queues(cx)))

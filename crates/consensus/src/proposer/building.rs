@@ -159,8 +159,10 @@ impl Lead {
         let is_crowded = cx.members.placement(ballot).on_one_host && self.has_promised_more();
         let pause = if is_crowded { cx.now.monotonic.saturating_sub(self.built_at) } else { Duration::ZERO };
         let (is_frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
-        let plan = Plan { is_bare: content == Content::Nothing, is_frugal, aim, wants_verdict, may_settle_early };
-        let (built, settles_early) = make_block(facts, state, ballot, links, plan)?;
+        let (is_bare, settles_up_to) = (content == Content::Nothing, Height::MAX);
+        let plan =
+            Plan { is_bare, needs_entries: false, is_frugal, aim, wants_verdict, settles_up_to, may_settle_early };
+        let (built, settles_early) = make_block(facts, state, ballot, links, plan)?.ok_or("no block was made")?;
         if !built.block.entries.is_empty() {
             self.note_lull(cx, facts.detector);
         }
@@ -172,10 +174,14 @@ impl Lead {
 /// What a leader has chosen for its next block.
 pub(super) struct Plan {
     pub is_bare: bool,
+    /// No block is made if all that was queued turns out to be in its ancestors.
+    pub needs_entries: bool,
     /// It takes only essential entries.
     pub is_frugal: bool,
     pub aim: Aim,
     pub wants_verdict: bool,
+    /// Unless a verdict is owed or early.
+    pub settles_up_to: Height,
     /// It may record a verdict for the sake of a ledger's own business.
     pub may_settle_early: bool,
 }
@@ -187,7 +193,7 @@ pub(super) fn make_block(
     ballot: &Ballot,
     links: Vec<Link>,
     plan: Plan,
-) -> Result<(Built, bool), String> {
+) -> Result<Option<(Built, bool)>, String> {
     let (cx, tree) = (facts.cx, facts.chain.tree());
     let parents: Vec<&Node> = links.iter().filter_map(|link| tree.get(&link.parent)).collect();
     let mut draft = Draft {
@@ -215,16 +221,20 @@ pub(super) fn make_block(
         picked.hashes.insert(0, opening.hash());
         picked.entries.insert(0, opening);
     }
+    if plan.needs_entries && !bare && picked.entries.is_empty() {
+        return Ok(None);
+    }
     let early = picked.has_own_business && plan.may_settle_early;
     let is_owed = facts.owes_verdict(ballot, parent, Asker::Leader) || can_settle_snapshot(facts, ballot, parent);
     let wanted = plan.wants_verdict || early || is_owed;
-    draft.settled = height_to_settle(facts, ballot, &draft, parent, wanted);
+    let most = if early || is_owed { Height::MAX } else { plan.settles_up_to };
+    draft.settled = height_to_settle(facts, ballot, &draft, parent, (wanted, most));
     // Under rules that this program lacks, execution fails and the lead is given up.
     let rules = Rules::numbered(app.agreed_rules(&draft));
     draft.body = rules.map_or(Hash::ZERO, |rules| rules.body_digest(&picked.hashes));
     let execution = app.execute_hashed(&draft, &picked.entries, &picked.hashes)?;
     let block = Block { header: Header { draft, results: execution.results.clone() }, entries: picked.entries };
-    Ok((Built { block: Arc::new(block), entry_hashes: picked.hashes, execution }, early))
+    Ok(Some((Built { block: Arc::new(block), entry_hashes: picked.hashes, execution }, early)))
 }
 
 /// Whether a block is due on top of `tip` although no entry may call for one.
@@ -287,14 +297,20 @@ fn sixteenths(facts: Facts, count: Height) -> Height {
 
 /// Verdicts cost validators a pairing, so they are recorded seldom. A move can't take a unit whose cancellation is
 /// unsettled, so one is `wanted` early for it.
-fn height_to_settle(facts: Facts, ballot: &Ballot, draft: &Draft, parent: &Node, wanted: bool) -> Height {
+fn height_to_settle(
+    facts: Facts,
+    ballot: &Ballot,
+    draft: &Draft,
+    parent: &Node,
+    (wanted, most): (bool, Height),
+) -> Height {
     if draft.is_merge() {
         return draft.settled;
     }
     if ballot.is_joint() && parent.draft().is_merge() {
         return parent.height();
     }
-    let settleable = settleable(facts.chain, draft, parent);
+    let settleable = settleable(facts.chain, draft, parent).min(most).max(draft.settled);
     let due =
         settleable != draft.settled && (wanted || settleable >= draft.settled + sixteenths(facts, SETTLE_SIXTEENTHS));
     if due && !facts.is_wary_of_verdicts(ballot, parent) { settleable } else { draft.settled }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_types::{Application, Ballot, Hash, Identity, Link, Statement};
+use chimera_types::{Application, Ballot, Hash, Height, Identity, Link, Statement};
 
 use super::Proposer;
 use super::building::{Plan, expiry_at, is_owed, make_block};
@@ -22,6 +22,8 @@ pub(crate) struct Command {
     tip: Option<(Ballot, Option<Hash>)>,
     /// Since when it has had the reports, and waited for a block that they name.
     fetching_since: Option<Duration>,
+    /// The highest decision that voters have had the time to verify, from a list of tips.
+    pub listed: Height,
 }
 
 /// What comes of an attempt to take command.
@@ -64,20 +66,31 @@ impl Command {
         if has_work { Some(now) } else { expiry_at(facts, app, &ballot) }
     }
 
+    /// `None` if it was due only for entries, and those are no news.
     pub fn build(
         &mut self,
         facts: Facts,
         state: (&mut dyn Application, &mut Mempool),
         ballot: &Ballot,
-    ) -> Result<Built, String> {
+        is_first: bool,
+    ) -> Result<Option<Built>, String> {
         let (_, tip) = self.tip.as_mut().ok_or("the captain has no block to build on")?;
         let parent = tip.take().ok_or("the captain has given up this ballot")?;
         let links = ballot.sets.iter().map(|&set| Link { set, parent }).collect();
-        // It settles only what it has verified, and voters have verified that with the same list of tips.
-        let aim = Aim::new(BLOCK_BYTES, Duration::ZERO);
-        let plan = Plan { is_bare: false, is_frugal: false, aim, wants_verdict: true, may_settle_early: false };
-        let (built, _) = make_block(facts, state, ballot, links, plan)?;
-        *tip = Some(built.block.header.hash());
+        let is_wanted = is_first
+            || facts.chain.tree().get(&parent).is_some_and(|tip| is_owed(facts, ballot, tip, false))
+            || expiry_at(facts, state.0, ballot) == Some(facts.cx.now.monotonic);
+        let plan = Plan {
+            is_bare: false,
+            needs_entries: !is_wanted,
+            is_frugal: false,
+            aim: Aim::new(BLOCK_BYTES, Duration::ZERO),
+            wants_verdict: true,
+            settles_up_to: self.listed,
+            may_settle_early: false,
+        };
+        let built = make_block(facts, state, ballot, links, plan)?.map(|(built, _)| built);
+        *tip = Some(built.as_ref().map_or(parent, |built| built.block.header.hash()));
         Ok(built)
     }
 }
@@ -145,7 +158,7 @@ impl Proposer {
         if !is_joint || !tree.get(&tip.1).is_some_and(|node| is_under(node, ballot)) {
             return Taking::Impossible;
         }
-        self.command = Command { tip: Some((ballot.clone(), Some(tip.1))), fetching_since: None };
+        self.command = Command { tip: Some((ballot.clone(), Some(tip.1))), ..Command::default() };
         Taking::Done
     }
 }

@@ -59,7 +59,6 @@ struct Proposed {
     block: Hash,
     /// It promised another.
     more: bool,
-    is_urgent: bool,
     bytes: usize,
 }
 
@@ -181,14 +180,8 @@ impl Lead {
 
     fn gap(&self, cx: &Context, detector: &FailureDetector) -> Duration {
         let bytes = self.last.map_or(0, |last| last.bytes);
-        // A base chain has no part in the common delay, but its blocks with pulls cost as much as lone ones.
-        let delay = if self.last.is_some_and(|last| last.is_urgent) {
-            detector.ambient_delay()
-        } else {
-            detector.common_delay()
-        };
-        self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay())
-            + tempo::crowding(bytes, delay)
+        let gap = self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
+        gap.max(tempo::part_of_beat(bytes, cx.beat))
     }
 
     /// A long rest counts only so much, so that a rush is noticed within a few blocks.
@@ -216,11 +209,10 @@ impl Lead {
 
     pub fn on_proposed(&mut self, facts: Facts, proposal: &Proposal, block: Hash, settles: bool) {
         let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), facts.cx.now.monotonic);
-        let is_urgent = facts.chain.tree().get(&block).is_some_and(|node| node.concerns.is_urgent);
         let is_lone = self.is_lone(facts, proposal);
         self.first = if self.is_new { height } else { self.first };
         self.window.on_proposal(height, bytes, now);
-        (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, is_urgent, bytes }), false);
+        (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
         self.tempo.on_proposal(height, bytes, now);

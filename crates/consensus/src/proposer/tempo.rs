@@ -27,8 +27,6 @@ const SHARED_GIVING_WAY_TIMES_MAX: f64 = 2.5;
 /// The least part of a queue, in tenths, that a leader on one host pauses for. Most of a large block's cost is its bookings',
 /// which no pause saves.
 const SHARED_PAUSE_TENTHS_MIN: usize = 4;
-/// With the pause for the ambient delay, this stays below the six delays by which those who wait for a block grow patient.
-const DELAYS_PER_PAUSE: u32 = 3;
 const SENT_MAX: usize = 128;
 
 /// The busiest partition of this process, as its driver sees it.
@@ -123,11 +121,10 @@ impl Tempo {
     }
 }
 
-/// What an opened partition adds to its gap while all of its process's peers answer this late. Each has too few polkas to
-/// measure the queue that they all make. A block waits in that at every hop, and a booking for half of one gap.
-pub(super) fn crowding(bytes: usize, common_delay: Duration) -> Duration {
-    let spare_part = FULL_BLOCK_BYTES.saturating_sub(bytes) as f64 / FULL_BLOCK_BYTES as f64;
-    (DELAYS_PER_PAUSE * common_delay.saturating_sub(QUEUE_IGNORED)).mul_f64(spare_part)
+/// A chain with few blocks has too few polkas to measure the queue that all of a process's chains make, so it keeps the beat
+/// of the convoys. Most of a full block's cost is its bookings', which no pause saves.
+pub(super) fn part_of_beat(bytes: usize, beat: Duration) -> Duration {
+    beat.mul_f64(FULL_BLOCK_BYTES.saturating_sub(bytes) as f64 / FULL_BLOCK_BYTES as f64)
 }
 
 /// For a given number of blocks in all, the mean wait is least when gaps go by the square root of the loads.

@@ -84,16 +84,20 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Taking::Impossible => return Offered::Nothing,
             }
         }
-        let built = self.proposer.command_mut().build(facts!(self), (&mut *self.app, &mut self.mempool), &ballot);
-        let block = match built {
-            Ok(built) => self.executor.adopt_own(&mut surroundings!(self), built),
+        // Its entries leave the queue, so it may rest again.
+        self.schedule.want_tick_if(!self.is_dormant());
+        let state: (&mut dyn Application, _) = (&mut *self.app, &mut self.mempool);
+        let block = match self.proposer.command_mut().build(facts!(self), state, &ballot, is_new) {
+            Ok(Some(built)) => self.executor.adopt_own(&mut surroundings!(self), built),
+            Ok(None) => return Offered::Nothing,
             Err(problem) => {
                 self.outbox.note(Note::InvalidBlock(problem));
                 return Offered::Nothing;
             }
         };
         let (facts, partition) = (facts!(self), self.cx.config.partition);
-        let verdict = proposer::verdict(facts, &block.header.draft).unwrap_or_default();
+        let is_unlisted = block.header.draft.settled > self.proposer.command().listed;
+        let verdict = is_unlisted.then(|| proposer::verdict(facts, &block.header.draft)).flatten().unwrap_or_default();
         let cargo = Cargo {
             partition,
             domain: self.cx.config.network.domain(partition),
@@ -104,10 +108,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             quorums: if is_new { facts.justification(&ballot) } else { verdict },
             ballot,
         };
-        // Its entries have left the queue, so it may rest again.
-        self.schedule.want_tick_if(!self.is_dormant());
         let is_first = !authenticators::suffice(&self.cx, &self.chain, &self.pacemaker, &cargo.statement(Kind::OneB));
         Offered::Cargo { cargo, is_first }
+    }
+
+    /// Voters have verified a tip by now, so later blocks may settle it with no proof.
+    pub(crate) fn on_tip_listed(&mut self, tip: &Cargo) {
+        let listed = &mut self.proposer.command_mut().listed;
+        *listed = tip.height.max(*listed);
     }
 
     /// A leaf for another list, with all that a voter may lack, if it is still wanted. One that no quorum has cast is only
@@ -154,6 +162,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             self.offers.renew_excuse(first, self.chain.committed(), now.monotonic, self.detector.patience(&self.cx));
         }
+        if whole.block.header.draft.settled > self.chain.unanimous_height() {
+            self.prove_decision();
+        }
         self.executor.receive(self.chain.tree(), Whole { is_proposed: true, ..whole });
         receiving!(self).execute_wanted();
         self.chain.set_followed(&cargo.hash, true);
@@ -165,6 +176,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.schedule.want_tick();
         }
         true
+    }
+
+    /// When it needs a tick although it has had none since its last cargo, since that should be decided by then.
+    pub fn decision_due(&self) -> Option<Duration> {
+        facts!(self).excused_until()
     }
 
     /// This validator's vote on a leaf, if it has cast that.

@@ -121,7 +121,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Only the deadline for progress runs then, and that needs few steps.
     pub(super) fn only_awaits_lone_block(&self) -> bool {
         self.has_lone_blocks()
-            && self.mempool.only_waits(self.cx.now.monotonic)
+            // A captain's entries wait for the beat, and a follower sees its own only once they are decided.
+            && (self.mempool.only_waits(self.cx.now.monotonic)
+                || self.is_captain()
+                || (self.is_lent() && self.cx.mine().is_empty()))
             && !self.fetcher.is_fetching()
             && self.storage.wanted_pieces().is_empty()
     }

@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chimera_types::{Application, Disk, Identity, LedgerId, PartitionId, Quorum, SetId, Statement};
 
@@ -95,6 +96,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(crate) fn validators(&self) -> impl Iterator<Item = Identity> {
         self.cx.members.everyone().members()
+    }
+
+    /// Tells it the beat of its process's convoys. A leader's small blocks follow each other no sooner.
+    pub fn keep_beat(&mut self, beat: Duration) {
+        self.cx.beat = beat;
     }
 
     /// Whether blocks come in convoys.

@@ -12,14 +12,15 @@ use crate::view::Context;
 
 /// How often the flags are refreshed, besides when the replica reports a change.
 const REFRESH_INTERVAL_MS: u64 = 100;
+/// A write that nothing waits for begins only after half a second.
+const DISK_LOOK_DELAY_MS: u64 = 800;
 /// A replica that has been fetching blocks for this long is catching up, and gives no local reads.
 const LAG_MAX_MS: u64 = 1_000;
 
 #[derive(Default)]
 pub(super) struct Flags {
     due_ms: u64,
-    /// Something may have changed since they were refreshed, and a dormant replica brings no further turn.
-    are_stale: bool,
+    is_invalid: bool,
     behind_since_ms: Option<u64>,
     is_lagging: bool,
     is_shut_out: bool,
@@ -45,20 +46,20 @@ impl Flags {
     }
 
     pub fn invalidate(&mut self) {
-        (self.due_ms, self.are_stale) = (0, true);
+        (self.due_ms, self.is_invalid) = (0, true);
     }
 
     pub fn deadline_ms(&self, awaits_disk: bool) -> Option<u64> {
-        (self.are_stale || awaits_disk).then_some(self.due_ms)
+        self.is_invalid.then_some(0).or(awaits_disk.then_some(self.due_ms + DISK_LOOK_DELAY_MS))
     }
 
     /// Returns whether that was due. A gateway `is_unknown` if validators say that they accept none of its keys.
     pub fn refresh(&mut self, route: &Route, is_unknown: bool, context: &mut Context) -> bool {
-        self.are_stale = context.now_ms < self.due_ms;
-        if self.are_stale {
+        // A dormant replica brings no further turn.
+        if context.now_ms < self.due_ms && !context.replica.is_dormant() {
             return false;
         }
-        self.due_ms = context.now_ms + REFRESH_INTERVAL_MS;
+        (self.due_ms, self.is_invalid) = (context.now_ms + REFRESH_INTERVAL_MS, false);
         let status = context.replica.status();
         route.solo.store(!status.joint, Relaxed);
         route.half_open.store(context.view().unopened_member().is_some(), Relaxed);

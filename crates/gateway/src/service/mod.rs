@@ -299,6 +299,15 @@ impl Hook for Service {
         self.overlooked = self.router.route(self.partition).inbox.watch(is_watching);
     }
 
+    fn awaits_blocks(&self) -> bool {
+        let Parts { batchers, pulls, queries, .. } = &self.parts;
+        batchers
+            .iter()
+            .map(Batcher::deadline_ms)
+            .chain([pulls.deadline_ms(), queries.deadline_ms()])
+            .any(|due| due.is_some())
+    }
+
     fn deadline(&self) -> Option<Duration> {
         let Parts { batchers, pulls, queries, appellant, reporter, roster, .. } = &self.parts;
         let others = [

@@ -15,6 +15,7 @@ impl<H: Hook> Partition<H> {
         if let Some(convoys) = &mut tools.convoys {
             convoys.attend(replica, self.now());
         } else if let Some((ledger, term)) = replica.base_term().filter(|_| chimera_types::BEAT.is_some()) {
+            replica.keep_beat(*self.launcher.harbor.beat.lock());
             self.launcher.harbor.post_term(ledger, term, &self.launcher.porches[0]);
             self.launcher.harbor.take_conduct(self.id).into_iter().for_each(|it| replica.on_conduct(it, self.now()));
         }

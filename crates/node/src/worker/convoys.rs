@@ -30,11 +30,13 @@ pub(crate) struct Harbor {
     terms: Mutex<BTreeMap<LedgerId, u32>>,
     /// What each base chain has yet to be told of its leader.
     conduct: Mutex<BTreeMap<PartitionId, BTreeSet<Conduct>>>,
+    /// The engine's, which base chains keep too.
+    pub beat: Mutex<Duration>,
 }
 
 impl Harbor {
     pub fn new() -> Harbor {
-        Harbor { started: Instant::now(), terms: Mutex::default(), conduct: Mutex::default() }
+        Harbor { started: Instant::now(), terms: Mutex::default(), conduct: Mutex::default(), beat: Mutex::default() }
     }
 
     pub fn take_conduct(&self, chain: PartitionId) -> BTreeSet<Conduct> {
@@ -118,6 +120,7 @@ impl<H: Hook> Worker<H> {
         }
         if convoys.deadline() <= now.monotonic {
             convoys.tick(fleet, now);
+            *self.launcher.harbor.beat.lock() = convoys.beat(now);
         }
         self.run_errands();
     }
