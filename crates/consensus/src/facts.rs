@@ -203,6 +203,7 @@ impl Facts<'_> {
         Situation {
             rejoining: !is_ready,
             is_lent: cx.members.is_lent(&ballot),
+            is_bulky: mempool.bulk.is_great(cx.now.wall_ms),
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),
             stands_by: self.overlay.stands_by(cx, &ballot),
             undecided: self.has_undecided(app, mempool, ledger),

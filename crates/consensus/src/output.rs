@@ -187,6 +187,8 @@ pub enum TimeoutReason {
     LeaderSlow,
     #[error("the leader's tenure is over")]
     TenureOver,
+    #[error("the partition is too busy for convoys")]
+    TooBusyForConvoys,
     #[error("the leader's convoys leave out a partition")]
     CaptainStarves,
     #[error("this validator has restarted during the view")]

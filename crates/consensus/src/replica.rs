@@ -296,7 +296,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.schedule.on_step(now.monotonic);
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
-        let busy_step = (self.is_busy() && !self.only_awaits_lone_block()).then(|| self.slowed(BUSY_STEP));
+        let next_offer = || Some(self.mempool.next_offer_at()?.saturating_sub(now.monotonic).max(BUSY_STEP));
+        let step = || if self.only_awaits_lone_block() { next_offer() } else { Some(self.slowed(BUSY_STEP)) };
+        let busy_step = self.is_busy().then(step).flatten();
         self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }
 

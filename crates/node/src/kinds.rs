@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use chimera_consensus::{Message, Note, Output, Proposal};
+use chimera_consensus::{Message, Note, Output};
 use chimera_types::{Ballot, Block, Effort, Entry, Height, Identity};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -80,7 +80,7 @@ impl KindCounter {
         if let Message::Proposal(proposal) = message
             && proposal.route.aggregators.first() == Some(&self.me)
         {
-            self.proposed(proposal);
+            self.proposed(&proposal.ballot, &proposal.block);
         }
     }
 
@@ -91,7 +91,7 @@ impl KindCounter {
     }
 
     /// A leader sends the same proposal several times.
-    fn proposed(&mut self, Proposal { ballot, block, .. }: &Proposal) {
+    pub fn proposed(&mut self, ballot: &Ballot, block: &Block) {
         let draft = &block.header.draft;
         if self.last_proposed.as_ref().is_some_and(|(last, height)| last == ballot && draft.height <= *height) {
             return;

@@ -50,7 +50,7 @@ impl Absences {
 
     /// Forgets the sets that no convoy has named for long.
     pub fn sweep(&mut self, now: Duration) {
-        self.heard_at.retain(|_, at| now < *at + LATE_FOR);
-        self.absent.retain(|_, absence| now < absence.scout_at.unwrap_or(absence.noticed_at) + LATE_FOR);
+        self.heard_at.retain(|_, at| now < *at + LATE_FOR[1]);
+        self.absent.retain(|_, absence| now < absence.scout_at.unwrap_or(absence.noticed_at) + LATE_FOR[1]);
     }
 }

@@ -173,8 +173,12 @@ impl Captain {
                     turn.change(partition, |replica| Some((replica.offer_cargo(report, now), replica.cargo_due())));
                 next = offered.as_ref().and_then(|(_, next)| *next);
                 match offered.map(|(offered, _)| offered) {
-                    Some(Offered::Cargo { cargo, is_first }) => {
-                        let lane = if is_first { Lane::First } else { self.lane(&cargo, now.monotonic) };
+                    Some(Offered::Cargo { cargo, is_first, is_bulky }) => {
+                        let lane = match () {
+                            _ if is_bulky => Lane::Heavy(partition),
+                            _ if is_first => Lane::First,
+                            _ => self.lane(&cargo, now.monotonic),
+                        };
                         lanes.entry((anchor, lane)).or_default().push(cargo);
                     }
                     Some(Offered::AwaitsReports(voters)) => unheard.entry(anchor).or_default().extend(voters),

@@ -368,6 +368,11 @@ impl Executor {
                 side.pad_to = side.pad_to.max(draft.height + window);
             }
         }
+        around.mempool.bulk.on_block(
+            execution.work.iter().map(|served| served.work).sum(),
+            block.size(),
+            draft.time_ms,
+        );
         around.mempool.reprice(around.app, &block.entries, &mut execution.work);
         around.mempool.on_block(around.cx, hash, &entry_hashes, &execution.work);
         let links = draft.links.iter().map(|link| Link { parent: hash, ..*link }).collect();

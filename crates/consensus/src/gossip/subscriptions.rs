@@ -34,6 +34,8 @@ pub(crate) struct Subscriptions {
     sources: BTreeMap<Identity, bool>,
     renewed_at: Duration,
     are_lasting: bool,
+    /// Those that have a lasting subscription. Each keeps it until it is told otherwise.
+    lasting: BTreeSet<Identity>,
     /// The sources that may have forgotten this replica. While it is dormant, its lookout sees to those.
     lost: BTreeSet<Identity>,
     /// The sum of the decided heights while it waits for news, and since when it has waited at those.
@@ -100,14 +102,13 @@ impl Subscriptions {
                 );
             }
         }
-        if self.are_lasting && facts.cx.mine().is_empty() {
-            // A lease that isn't renewed ends it.
-            let is_dropped = |peer: &Identity| !sources.contains_key(peer) && !facts.detector.is_down(facts.cx, peer);
-            outbox.send(
-                self.sources.keys().copied().filter(is_dropped),
-                Message::Follow { proposals: false, dormant: false },
-            );
-        }
+        let lasting = sources.keys().copied().filter(|_| self.are_lasting && facts.cx.mine().is_empty()).collect();
+        // A lease that isn't renewed ends it.
+        let is_dropped = |peer: &Identity| !sources.contains_key(peer) && !facts.detector.is_down(facts.cx, peer);
+        outbox.send(
+            std::mem::replace(&mut self.lasting, lasting).into_iter().filter(is_dropped),
+            Message::Follow { proposals: false, dormant: false },
+        );
         self.sources = sources;
     }
 

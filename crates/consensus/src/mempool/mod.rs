@@ -5,6 +5,7 @@
 //! A leader keeps what it is offered in a [`queue`] that is fair among accounts.
 
 mod awaiting;
+mod bulk;
 mod chasing;
 mod queue;
 mod room;
@@ -196,6 +197,7 @@ impl Surroundings<'_> {
 
 #[derive(Default)]
 pub(crate) struct Mempool {
+    pub bulk: bulk::Bulk,
     queue: Queue,
     /// In order of arrival.
     tracked: BTreeMap<u64, Tracked>,
@@ -500,6 +502,11 @@ impl Mempool {
     /// Whether each entry is in a block, or left to the leader.
     pub fn only_waits(&self, now: Duration) -> bool {
         self.queue.is_empty() && self.tracked.values().all(|item| item.included_in.is_some() || now < item.left_until)
+    }
+
+    /// When the next entry that no block holds is to be offered again.
+    pub fn next_offer_at(&self) -> Option<Duration> {
+        self.tracked.values().filter(|item| item.included_in.is_none()).map(|item| item.offer_at).min()
     }
 
     /// Whether this replica still offers or watches an entry.

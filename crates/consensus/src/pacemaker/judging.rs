@@ -160,7 +160,8 @@ impl Pacemaker {
             .then_some(TimeoutReason::SoloWorkDone);
         }
         if situation.is_lent {
-            return pace.service.objection().filter(|&reason| reason != TimeoutReason::TenureOver);
+            let objection = pace.service.objection().filter(|&reason| reason != TimeoutReason::TenureOver);
+            return objection.or(situation.is_bulky.then_some(TimeoutReason::TooBusyForConvoys));
         }
         let slow = detector.is_slow(&self.leader(cx, ledger));
         let handoff = pace.handoff.map(|_| TimeoutReason::Handoff);

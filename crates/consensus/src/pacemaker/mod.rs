@@ -57,6 +57,8 @@ pub(crate) struct Situation {
     pub stands_by: bool,
     /// A captain leads. Its anchor replaces it if it is gone, slow or has served its time.
     pub is_lent: bool,
+    /// The partition orders too much for convoys.
+    pub is_bulky: bool,
     pub undecided: bool,
     /// Since when the leader has left out an entry that this validator vouches for.
     pub omitted_since: Option<Duration>,

@@ -104,7 +104,7 @@ impl Lead {
         }
         let frugal = self.is_frugal(facts, ballot);
         let has_entries = mempool.has_work_for(cx, ballot, frugal);
-        let gathering = has_entries.then(|| self.gathers_until(facts, mempool)).flatten();
+        let gathering = has_entries.then(|| self.gathers_until(facts, mempool).max(self.pauses_until(cx))).flatten();
         let work = (has_entries && gathering.is_none()) || is_owed(facts, ballot, tip, frugal);
         let expiry = expiry_at(facts, app, ballot).filter(|_| !frugal);
         self.block_due(cx, facts.detector, work, expiry.into_iter().chain(gathering).min())
@@ -134,7 +134,9 @@ impl Lead {
         // An urgent block's decision is verified anyway, so the promise would only let the standbys rest.
         let is_urgent = facts.chain.tree().get(&header.hash()).is_some_and(|node| node.concerns.is_urgent);
         let lull_max = if is_urgent { TAIL_DELAY / 4 } else { TAIL_DELAY };
-        let expects_work = !entries.is_empty() && (self.usual_lull < lull_max || self.is_bulky(facts.cx));
+        let expects_work = !entries.is_empty()
+            && self.pauses_until(facts.cx).is_none()
+            && (self.usual_lull < lull_max || self.is_bulky(facts.cx));
         ballot.is_joint() && !gated && (is_padding(facts, ballot, header.draft.height) || expects_work)
     }
 
@@ -149,7 +151,7 @@ impl Lead {
     pub fn build(
         &mut self,
         facts: Facts,
-        state: (&mut dyn Application, &mut Mempool),
+        (app, mempool): (&mut dyn Application, &mut Mempool),
         ballot: &Ballot,
         links: Vec<Link>,
         content: Content,
@@ -162,9 +164,11 @@ impl Lead {
         let (is_bare, settles_up_to) = (content == Content::Nothing, Height::MAX);
         let plan =
             Plan { is_bare, needs_entries: false, is_frugal, aim, wants_verdict, settles_up_to, may_settle_early };
-        let (built, settles_early) = make_block(facts, state, ballot, links, plan)?.ok_or("no block was made")?;
+        let (built, settles_early) =
+            make_block(facts, (app, mempool), ballot, links, plan)?.ok_or("no block was made")?;
         if !built.block.entries.is_empty() {
             self.note_lull(cx, facts.detector);
+            self.wind_down(facts, mempool, ballot, &built.block);
         }
         self.on_built(cx, built.execution.work.iter().map(|served| served.work).sum(), settles_early);
         Ok(built)
@@ -253,7 +257,7 @@ pub(super) fn expiry_at(facts: Facts, app: &dyn Application, ballot: &Ballot) ->
 }
 
 /// Whether some restarted validator waits for the chain to grow beyond `height`.
-fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
+pub(super) fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
     ballot.ledgers().any(|ledger| height < facts.executor.pad_to(ledger))
 }
 

@@ -5,6 +5,7 @@ mod building;
 mod command;
 mod dating;
 mod heartbeats;
+mod lending;
 mod lone;
 mod opening;
 mod tempo;
@@ -96,6 +97,8 @@ pub(crate) struct Lead {
     planner: Planner,
     tempo: Tempo,
     window: Window,
+    /// When it last made a block that was to be its last before it lends the ballot.
+    wound_down_at: Option<Duration>,
     /// The height of its first proposal.
     first: Height,
 }
@@ -368,6 +371,7 @@ impl Proposer {
                     settled_early_at: Duration::ZERO,
                     handoff: None,
                     sounded_at: None,
+                    wound_down_at: None,
                     standbys_beat_at: Duration::ZERO,
                     told_to_stand_by: Signers::default(),
                     planner,
@@ -430,7 +434,7 @@ impl Proposer {
         self.leads.iter().all(|(ballot, lead)| {
             // Otherwise half of a lone booking's messages would be heartbeats.
             let busy_for = self.woke_at.map_or(BUSY_FOR, |at| lead.built_at.saturating_sub(at).min(BUSY_FOR));
-            let busy_for = busy_for * u32::from(!lead.is_sparse(cx));
+            let busy_for = busy_for * u32::from(!lead.is_sparse(cx) && lead.pauses_until(cx).is_none());
             lead.announced.is_some_and(|last| last.height <= decided(ballot) && cx.now.monotonic >= last.at + busy_for)
                 && lead.held.is_none()
                 && !cx.has_convoys()
@@ -465,7 +469,8 @@ impl Proposer {
         let (now, was_dormant) = (self.beat_at, self.is_dormant());
         let is_done = |(ballot, lead): (&Ballot, &Lead)| {
             // Only a new partition has no member that must still learn of a change of leader.
-            let rests_at_once = lead.is_sparse(cx) && ballot.is_joint() && (ballot.term == 0 || lead.age(cx) >= WAKING);
+            let rests_at_once = lead.pauses_until(cx).is_some()
+                || (lead.is_sparse(cx) && ballot.is_joint() && (ballot.term == 0 || lead.age(cx) >= WAKING));
             let built_at = lead.announced.map(|last| last.at).filter(|_| !rests_at_once);
             let last_act = built_at.max(lead.handoff.map(|(_, at)| at));
             last_act.is_none_or(|at| now >= at + DORMANT_AFTER) && lead.sounded_at.is_none()

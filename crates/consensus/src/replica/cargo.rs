@@ -14,6 +14,7 @@ use crate::orphans::Whole;
 use crate::proposer::{self, Taking};
 use crate::safety::certs::{Attested, Authenticated, Verified};
 use crate::safety::listed::Listed;
+use crate::steps::contacts::contacts;
 use crate::steps::counting::counting;
 use crate::steps::deciding::deciding;
 use crate::steps::egress::egress;
@@ -40,6 +41,8 @@ pub(crate) enum Offered {
     Cargo {
         cargo: Cargo,
         is_first: bool,
+        /// Its partition may be about to leave the convoys, and would spoil the lists that are on their way.
+        is_bulky: bool,
     },
     /// It can't tell where to build until enough of these voters have reported.
     AwaitsReports(Vec<Identity>),
@@ -109,7 +112,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             ballot,
         };
         let is_first = !authenticators::suffice(&self.cx, &self.chain, &self.pacemaker, &cargo.statement(Kind::OneB));
-        Offered::Cargo { cargo, is_first }
+        Offered::Cargo { cargo, is_first, is_bulky: self.mempool.bulk.is_growing(now.wall_ms) }
     }
 
     /// Voters have verified a tip by now, so later blocks may settle it with no proof.
@@ -171,6 +174,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.offers.drop_forks(self.chain.tree(), first);
         voting!(self).vote_on_offers(&*self.app);
         storing!(self).prune();
+        if self.mempool.bulk.is_great(now.wall_ms) {
+            self.look_again();
+        }
         if !self.chain.tree().contains(&cargo.hash) {
             self.fetcher.hint(&self.cx, captain);
             self.schedule.want_tick();
@@ -256,6 +262,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// A decided block, as each follower that this validator feeds may see it.
     pub(crate) fn parcels(&mut self, decision: &Quorum) -> Vec<(Identity, Parcel)> {
+        // It may have had no step since a lease ran out.
+        contacts!(self).end_leases();
         // A subscription outlasts the right to follow, and even a decision tells of a block.
         let mut to = Vec::from_iter(self.followers.subscribers(true));
         to.retain(|peer| egress!(self).takes_part(peer));

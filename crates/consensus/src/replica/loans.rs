@@ -120,8 +120,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         views!(self).on_new_leader();
     }
 
-    /// Lends a ballot whose leader has had a block committed, and has ended its heartbeats.
-    pub(crate) fn review_loan(&mut self, now: Now) {
+    /// Lends a ballot whose leader has had a block committed, and has ended its heartbeats. A driver calls this after each
+    /// turn of a replica that no engine attends, and then gives it back to one if it [is lent](Replica::is_lent).
+    pub fn review_loan(&mut self, now: Now) {
         let (cx, first) = (&self.cx, self.cx.ledgers()[0]);
         let leader = self.pacemaker.leader(cx, first);
         if self.is_lent() {

@@ -20,7 +20,7 @@ impl<D: Disk> Contacts<'_, D> {
     /// `expects_block` is whether the state calls for one.
     pub fn keep_in_touch(&mut self, dormant: bool, expects_block: bool) {
         let renewal = self.detector.slowed(RENEWAL_INTERVAL);
-        self.followers.on_timer(self.cx, renewal - RENEWAL_INTERVAL);
+        self.end_leases();
         self.detector.set_dormant(self.cx, dormant || self.proposer.is_dormant());
         // Its sources may not be slow, and a validator's lease has no time to spare.
         let renewal = if self.cx.mine().is_empty() { renewal.min(FOLLOWER_LEASE / 2) } else { RENEWAL_INTERVAL };
@@ -41,6 +41,10 @@ impl<D: Disk> Contacts<'_, D> {
             let peers = gossip::peers_to_probe(facts, |l| busy || facts.awaits_progress(self.app, self.mempool, l));
             self.detector.probe(self.cx, self.outbox, peers);
         }
+    }
+
+    pub fn end_leases(&mut self) {
+        self.followers.on_timer(self.cx, self.detector.slowed(RENEWAL_INTERVAL) - RENEWAL_INTERVAL);
     }
 
     fn has_started(&self) -> bool {

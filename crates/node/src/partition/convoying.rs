@@ -1,11 +1,13 @@
 //! What the convoy engine's driver needs of a partition.
 
 use anyhow::Result;
+use chimera_consensus::convoy::Cargo;
 use chimera_inventory::ColdStorage;
 use chimera_store::Ticket;
 use chimera_types::Vote;
 
 use super::Partition;
+use crate::stages::Step;
 use crate::worker::Tools;
 use crate::{Hook, Replica};
 
@@ -18,6 +20,24 @@ impl<H: Hook> Partition<H> {
             replica.keep_beat(*self.launcher.harbor.beat.lock());
             self.launcher.harbor.post_term(ledger, term, &self.launcher.porches[0]);
             self.launcher.harbor.take_conduct(self.id).into_iter().for_each(|it| replica.on_conduct(it, self.now()));
+        } else {
+            replica.review_loan(self.now());
+        }
+    }
+
+    /// Whether it must be on the engine's worker.
+    pub fn is_lent(&self) -> bool {
+        self.replica.lock().is_lent()
+    }
+
+    /// A leaf has come, or this validator has sent off one of its `own`.
+    pub fn note_cargo(&mut self, Cargo { ballot, block, .. }: &Cargo, is_own: bool) {
+        match block {
+            Some(block) if is_own => {
+                self.kinds.proposed(ballot, block);
+                [Step::Executed(block), Step::Sent(block)].into_iter().for_each(|step| self.stopwatch.note(Some(step)));
+            }
+            block => self.stopwatch.note(block.as_deref().map(Step::Arrived)),
         }
     }
 
@@ -29,8 +49,11 @@ impl<H: Hook> Partition<H> {
     }
 
     /// Has the next visit sync all that the log has now, and returns the ticket for that.
-    pub fn ask_for_sync(&mut self) -> Ticket {
-        self.storage.await_all(self.replica.lock().disk_mut())
+    pub fn ask_for_sync(&mut self, Vote { statement, .. }: &Vote) -> Ticket {
+        let replica = &mut *self.replica.lock();
+        self.stopwatch.note(replica.block(&statement.block).map(|block| Step::Executed(block)));
+        self.stopwatch.note(Some(Step::Signed(statement)));
+        self.storage.await_all(replica.disk_mut())
     }
 
     pub fn is_synced(&self, ticket: Ticket) -> bool {
@@ -40,6 +63,7 @@ impl<H: Hook> Partition<H> {
     /// A listed vote is synced, and about to leave.
     pub fn note_vote(&mut self, vote: &Vote) -> Result<()> {
         self.last_votes.iter_mut().try_for_each(|votes| votes.note(&mut self.replica.lock(), vote))?;
+        self.stopwatch.note(Some(Step::Synced(&vote.statement)));
         self.record_log();
         Ok(())
     }

@@ -247,7 +247,7 @@ impl<H: Hook> Common<H> {
         let is_crowded = self.usage.add(spent, now) >= CROWDED_CPU_MIN;
         if (if is_crowded { used } else { spent }) < BUSY_CPU_MIN
             || self.away.len() >= AWAY_MAX
-            || self.worker.tools.convoys.is_some()
+            || self.worker.residents[&id].partition.is_lent()
         {
             return Ok(());
         }

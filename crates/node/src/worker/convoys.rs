@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use chimera_consensus::convoy::{Conduct, Convoys, Fleet, Signal, Signed};
+use chimera_consensus::convoy::{Conduct, Convoys, Fleet, Signal, Signed, Slice};
 use chimera_inventory::Inventory;
 use chimera_store::{Store, Ticket};
 use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
@@ -60,6 +60,15 @@ pub(super) struct Quay {
 
 struct Residents<'a, H: Hook>(&'a mut BTreeMap<PartitionId, Resident<H>>);
 
+impl<H: Hook> Residents<'_, H> {
+    fn note_cargo(&mut self, signal: &Signal, is_own: bool) {
+        let Signal::Slice(slice) = signal else { return };
+        for cargo in &slice.cargo {
+            self.0.get_mut(&cargo.partition).into_iter().for_each(|it| it.partition.note_cargo(cargo, is_own));
+        }
+    }
+}
+
 impl<H: Hook> Fleet for Residents<'_, H> {
     type App = Inventory;
     type Disk = Store;
@@ -70,6 +79,7 @@ impl<H: Hook> Fleet for Residents<'_, H> {
 }
 
 pub(super) fn engine(launcher: &Launcher<impl Hook>, beat: Duration) -> Result<Convoys> {
+    let beat = launcher.config.block_interval_ms.map_or(beat, Duration::from_millis);
     Ok(Convoys::new(launcher.shared.network(), launcher.secret.clone(), Hash(random()?), beat))
 }
 
@@ -80,7 +90,10 @@ impl<H: Hook> Worker<H> {
         let now = read_clocks(self.launcher.harbor.started);
         let (fleet, totals) = (&mut Residents(&mut self.residents), &self.launcher.shared.metrics.totals);
         match borsh::from_slice(signal) {
-            Ok(signal) if convoys.is_routine(fleet, from, &signal, now) => convoys.receive(fleet, from, signal, now),
+            Ok(signal) if convoys.is_routine(fleet, from, &signal, now) => {
+                fleet.note_cargo(&signal, false);
+                convoys.receive(fleet, from, signal, now);
+            }
             Ok(signal) => {
                 let sender = Sender::of(convoys.is_voter(&from), self.tools.links.endpoint.knows(&from));
                 if !self.tools.rate_limiter.meter(from, sender, || convoys.receive_at_once(fleet, from, signal, now)) {
@@ -137,7 +150,7 @@ impl<H: Hook> Worker<H> {
             self.launcher.bell(chain).inspect(Bell::ring);
         }
         for signed in errands.signed {
-            let ticket = |(id, _): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync());
+            let ticket = |(id, vote): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync(vote));
             let Some(tickets) = signed.votes.iter().map(ticket).collect() else { continue };
             signed.votes.iter().for_each(|(id, _)| self.call(*id, None));
             self.quay.unsynced.push_back((tickets, signed));
@@ -162,6 +175,11 @@ impl<H: Hook> Worker<H> {
 
     fn send_signal(&mut self, mut to: Vec<Identity>, signal: Signal) {
         let shared = &self.launcher.shared;
+        if matches!(&signal, Signal::Slice(Slice { head, seals, .. })
+            if head.id.captain == shared.identity && seals.iter().any(|(set, _)| *set == head.anchor))
+        {
+            Residents(&mut self.residents).note_cargo(&signal, true);
+        }
         let is_for_me = to.extract_if(.., |peer| *peer == shared.identity).count() > 0;
         if !to.is_empty() {
             shared.metrics.kinds.count_messages((&signal).into(), to.len());

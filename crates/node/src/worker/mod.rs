@@ -1,7 +1,8 @@
 //! A *worker* is a thread with one trunk's links, which visits each of its partitions whenever that has something to do.
 //!
 //! Each base chain has a worker of its own, so no partner can hold it up. Every other partition lives on the *common* worker
-//! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy.
+//! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy and its
+//! ballot isn't lent.
 
 mod common;
 mod convoys;
@@ -223,9 +224,10 @@ fn run_busy<H: Hook>(launcher: Arc<Launcher<H>>, endpoint: Endpoint, partition: 
     while goes_on && !(is_calm && (worker.tools.links.endpoint.connection_count() == 0 || Instant::now() >= period_end))
     {
         goes_on = worker.serve_alone(id, Some(period_end), &mut events)?;
-        if !is_calm && Instant::now() >= period_end {
+        let is_lent = worker.residents[&id].partition.is_lent();
+        if !is_calm && (is_lent || Instant::now() >= period_end) {
             let cpu = cpu_time();
-            is_calm = cpu - std::mem::replace(&mut cpu_before, cpu) <= CALM_CPU_MAX;
+            is_calm = cpu - std::mem::replace(&mut cpu_before, cpu) <= CALM_CPU_MAX || is_lent;
             period_end = Instant::now() + if is_calm { HANDSHAKE_TIME_MAX } else { CALM_PERIOD };
             if is_calm {
                 worker.tools.links.wind_down();

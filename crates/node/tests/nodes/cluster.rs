@@ -196,8 +196,15 @@ fn worker_of(cluster: &Cluster, number: u8) -> Option<String> {
 fn a_busy_partition_gets_a_worker_of_its_own_whether_or_not_its_peers_find_it_busy() {
     // No block is decided without both.
     let cluster = Cluster::running(&[0], &[1]);
+    let mut keys = 0..;
     for number in [0, 1, GATEWAY] {
         eventually("a worker of its own", || {
+            // It must leave the convoys first.
+            let legs = ["hotel", "rail"].map(|ledger| json!({"ledger": ledger, "pools": ["none"], "count": 1}));
+            let booking = |key: u32| json!({"op": "book", "key": key.to_string(), "traveler": "t", "legs": legs});
+            if cluster.ask(GATEWAY, BOTH, |replica| replica.status().oldest_pending) == Some(None) {
+                cluster.submit(GATEWAY, keys.by_ref().take(15_000).map(booking));
+            }
             cluster.ask(number, BOTH, |_| Hash::of_bulk(&vec![0; 64 << 20]));
             worker_of(&cluster, number).as_deref() == Some("hotel+rail")
         });
@@ -205,6 +212,9 @@ fn a_busy_partition_gets_a_worker_of_its_own_whether_or_not_its_peers_find_it_bu
             cluster.book(GATEWAY, format!("{number}{key}").leak());
         }
     }
+    let is_back = |number| worker_of(&cluster, number).is_some_and(|name| name.starts_with("worker"));
+    eventually("all are back with the convoys", || [0, 1, GATEWAY].into_iter().all(is_back));
+    cluster.book(GATEWAY, "lent");
 }
 
 #[test]

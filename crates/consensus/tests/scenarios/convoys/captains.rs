@@ -18,13 +18,6 @@ fn base_term(sea: &mut Sea) -> u32 {
     (0..4).map(|index| sea.replica(index, chain).base_term().unwrap().1).max().unwrap()
 }
 
-/// A dormant replica's clock stands still until its next tick, and would date the entry back.
-fn book(sea: &mut Sea, id: PartitionId, nonce: u64) {
-    let now = sea.clock();
-    sea.replica(GATEWAY, id).tick(now);
-    sea.submit(id, Command::Bundle(nonce));
-}
-
 fn cut_off(sea: &mut Sea, index: usize) {
     sea.meddler = Some(Box::new(move |from, to, _| (from == index) == (to == index)));
 }
@@ -46,7 +39,7 @@ fn a_dormant_captain_that_is_cut_off_is_replaced_at_the_next_booking() {
     let (id, since) = (partition(&[0, 1]), sea.now);
     let (captain, _) = sea.leader(id);
     cut_off(&mut sea, captain);
-    book(&mut sea, id, 1);
+    sea.submit(id, Command::Bundle(1));
     sea.run(4_000);
     let longest = sea.longest(since, all);
     assert!(longest < 1_100 && sea.timed_out().is_empty(), "{longest} {:?}", sea.notes);
@@ -56,7 +49,7 @@ fn a_dormant_captain_that_is_cut_off_is_replaced_at_the_next_booking() {
 fn a_base_chain_rests_through_a_lone_convoy_and_again_after_many() {
     let mut sea = Sea::new(Some(BEAT));
     sea.traffic.clear();
-    book(&mut sea, partition(&[0, 1]), 1);
+    sea.submit(partition(&[0, 1]), Command::Bundle(1));
     sea.run(3_000);
     assert!(!sea.traffic.contains_key("heartbeat"));
     sea.load(1_000, 2);
@@ -71,7 +64,7 @@ fn a_busy_captain_hands_off_after_its_tenure() {
     let (id, since) = (partition(&[0, 1]), sea.now);
     let (captain, _) = sea.leader(id);
     for nonce in 0..220 {
-        book(&mut sea, id, nonce);
+        sea.submit(id, Command::Bundle(nonce));
         sea.run(250);
     }
     assert!(sea.leader(id).0 != captain && sea.timed_out().is_empty() && sea.longest(since, all) < 1_000);
@@ -93,16 +86,16 @@ fn a_captain_that_starves_a_partition_is_deposed_but_not_twice_in_ten_seconds() 
     sea.run(2_000);
     let starved = partition(&[0, 4]);
     let captain = starve(&mut sea, starved);
-    book(&mut sea, starved, 1);
+    sea.submit(starved, Command::Bundle(1));
     sea.run(5_000);
     let (term, since) = (base_term(&mut sea), sea.now);
-    book(&mut sea, starved, 2);
+    sea.submit(starved, Command::Bundle(2));
     sea.run(1_000);
     assert!(sea.leader(starved).0 != captain && sea.longest(since, all) <= 2 * PROMPT_MS, "{:?}", sea.notes);
 
     let (_, own_term) = sea.leader(starved);
     starve(&mut sea, starved);
-    book(&mut sea, starved, 3);
+    sea.submit(starved, Command::Bundle(3));
     sea.run(4_000);
     assert!(sea.leader(starved).1 > own_term && base_term(&mut sea) == term);
 }

@@ -1,6 +1,7 @@
 //! The convoy engine, with real replicas. Four trips between regions take 160 ms.
 
 mod captains;
+mod flooding;
 mod offenders;
 mod sea;
 mod storms;

@@ -218,6 +218,9 @@ impl Sea {
     }
 
     pub fn submit(&mut self, id: PartitionId, command: Command) -> Hash {
+        // A dormant replica's clock stands still until its next tick, and would date the entry back.
+        let now = self.clock();
+        self.replica(GATEWAY, id).tick(now);
         let entry = self.replica(GATEWAY, id).submit(command.entry()).unwrap();
         self.entries.insert(entry, (id, self.now, None));
         entry
