@@ -4,6 +4,8 @@
 
 ## Losses
 
+[One rule for late evidence](late-evidence.md) has since fixed most of those on late recoveries, and a part of `--without`.
+
 | Bug | Was a fix tried? | Test |
 |---|---|---|
 | A bare certificate loses `on_revoke` and `replaces` | Yes, and it is fixed where the operation can be guessed. With a traveler, `indistinct.rs` shows two histories that differ only in hashes. A change of the certificates' format was only argued. | Yes |

@@ -1,6 +1,6 @@
 # Late evidence of a confirmation doesn't bring its expired hold back
 
-**Found by** a model that tested recoveries for late evidence. **It is not fixed.**
+**Found by** a model that tested recoveries for late evidence. This is how 0.5.0 left it. [One rule for late evidence](../late-evidence.md) has fixed it since, and its tests pass.
 
 **How it showed.** A hold was in the backup, and its confirmation was lost, so it expired after the first recovery. Given both certificates, `recover plan` said that the ledger needs no recovery. The paid booking stays expired. Its units stay off sale, on the first plan's doubtful list.
 

@@ -11,3 +11,5 @@
 **Cost.** The paid booking [stays lost](late-confirmation-brings-no-plan.md), and the plan still counts the key among those that it restores. The key of a lost extension still comes back with its first answer, since a hold can rightly expire after one.
 
 **Test.** `a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confirmed` in `inventory/tests/inventory/late_evidence.rs`.
+
+**Since 0.5.0.** [A later attempt](../late-evidence.md) has mended most of what was left.

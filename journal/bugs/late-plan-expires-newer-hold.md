@@ -18,3 +18,5 @@ A model's random stories showed that a further recovery from the old backup made
 **Cost.** In any recovery, a replacement that ends in this way counts among the changed bookings, and its units are no longer listed as doubtful. A list of 0.4.0 that is carried out after the upgrade may leave such a hold open until its deadline.
 
 **Test.** `a_late_cancel_of_a_leg_spares_a_replacement_that_was_held_since` in `inventory/tests/inventory/late_evidence.rs`. `a_late_cancel_frees_no_unit_that_a_standing_replacement_has` and `a_lost_cancel_of_a_leg_shows_that_an_older_replacement_had_ended` guard what had held before.
+
+**Since 0.5.0.** [A later attempt](../late-evidence.md) has mended most of what was left.

@@ -1,6 +1,6 @@
 # A late recovery brings a booking back in a pool that was revoked since
 
-**Found by** a model that tested recoveries for late evidence. **It is not fixed.**
+**Found by** a model that tested recoveries for late evidence. This is how 0.5.0 left it. [One rule for late evidence](../late-evidence.md) has fixed it since, and its tests pass.
 
 **How it showed.** A booking was lost, and after the recovery the operator revoked its pool. A second recovery was given the certificate, and the booking came back `booked`.
 

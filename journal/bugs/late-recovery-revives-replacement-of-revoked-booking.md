@@ -1,6 +1,6 @@
 # A late recovery brings back the held replacement of a booking that has ended since
 
-**Found by** a model that tested recoveries for late evidence. **It is not fixed.**
+**Found by** a model that tested recoveries for late evidence. This is how 0.5.0 left it. [One rule for late evidence](../late-evidence.md) has fixed it since, and its tests pass.
 
 **How it showed.** A held replacement was lost, and after the recovery the hotel revoked the original for fraud. A second recovery brought the replacement back `held`, and it could be confirmed.
 

@@ -16,3 +16,5 @@ A gateway's disk or one certificate shows the side to the plan, and a signer tha
 **Attempt.** Would it help if the plan found the side, for instance in the validator's last votes? To learn that without new code, the test was run with a gateway's disk as evidence. The plan took the side in and restored the hotel's half, but the combination still took no bundle once the partner was back. So finding the side isn't enough, and no code was written. The manual had offered that disk as the remedy, and now says that it only saves the bundles' units. `a_gateways_disk_keeps_the_unit_of_a_bundle_with_a_partner_that_is_given_up` shows that much.
 
 **Test.** `a_partner_that_was_given_up_returns_to_a_partition_that_the_plan_has_missed` in `chimera/tests/service/recovery/sides.rs`, which is expected to fail.
+
+**Since 0.5.0.** [A later attempt](../late-evidence.md) has mended most of what was left.

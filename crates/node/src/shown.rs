@@ -96,6 +96,11 @@ impl Shown {
         self.told.iter().filter(|(_, own)| side.is_opened() && !own.contains(&side)).map(|(&who, _)| who).collect()
     }
 
+    /// Whether any validator has said that it runs a side.
+    pub fn is_run_by_partner(&self, side: PartitionId) -> bool {
+        self.told.values().any(|own| own.contains(&side))
+    }
+
     pub fn openings_in(&self, partition: PartitionId) -> Vec<Arc<Handover>> {
         of_side(&self.openings, partition).map(|(_, one)| one).collect()
     }

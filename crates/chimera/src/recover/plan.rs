@@ -22,6 +22,8 @@ use crate::commands::output::{pool_and_units, printable};
 use crate::tables::{Step, write_closed_inventory, write_inventory};
 
 pub const HEADING: &[u8] = b"chimera recovery plan 3\n";
+pub const DISPLACED: &str = "or their changes can't be restored, since later blocks have overtaken them, or they are \
+     amendments whose operations are missing";
 pub const LACKS_CHARTER: &str = "a partner whose charter is not in charters.json beside the genesis";
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -212,6 +214,17 @@ pub fn names<'a>(sets: impl IntoIterator<Item = &'a Arc<ValidatorSet>>, is_one: 
     if names.is_empty() { "none".into() } else { Vec::from_iter(names).join(", ") }
 }
 
+/// A sentence on what becomes of these bookings, by account and key, if there are any.
+pub fn name_bookings<'a>(
+    partition: &str,
+    fate: &str,
+    keys: impl IntoIterator<Item = &'a (String, String)>,
+) -> Option<String> {
+    let line = |(account, key): &(String, String)| format!("\n      {} of {}", printable(key), printable(account));
+    let keys = String::from_iter(keys.into_iter().map(line));
+    (!keys.is_empty()).then(|| format!("These bookings in {partition} {fate}:{keys}"))
+}
+
 impl Part {
     /// Whether no decided block can be missing.
     pub fn is_witnessed(&self) -> bool {
@@ -356,17 +369,13 @@ impl Plan {
                     );
                 }
                 for (keys, fate) in [
-                    (overtaken, "seem to have given up a unit, though no evidence shows how, and so may end whole"),
                     (
-                        displaced,
-                        "can't be restored, since their keys have had another answer, or they are amendments whose operations are missing",
+                        overtaken,
+                        "seem to have given up a unit, though no evidence shows how, or later blocks have overtaken them. So they may end whole",
                     ),
+                    (displaced, DISPLACED),
                 ] {
-                    let keys = keys
-                        .iter()
-                        .map(|(account, key)| format!("\n      {} of {}", printable(key), printable(account)));
-                    let keys = String::from_iter(keys);
-                    doubts.extend((!keys.is_empty()).then(|| format!("These bookings in {name} {fate}:{keys}")));
+                    doubts.extend(name_bookings(&name, fate, keys));
                 }
             }
             if part.is_witnessed() {

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use chimera_consensus::Anchor;
+use chimera_consensus::witnesses::is_quorum;
 use chimera_gateway::ValidatorConfig;
 use chimera_inventory::Census;
 use chimera_node::Shown;
-use chimera_types::{LedgerId, PartitionId, SetId};
+use chimera_types::{LedgerId, PartitionId, SetId, ValidatorSet};
 
 use super::evidence::Source;
 use super::plan::{LACKS_CHARTER, Part};
@@ -40,6 +41,17 @@ pub fn open_lost_ones(shown: &mut Shown, part: &Part, base: &Census) {
     let due = due(shown, &part.anchor, base);
     let lost = Vec::from_iter(shown.sides().map(|(side, _)| side).filter(|side| !due.contains_key(side)));
     lost.into_iter().for_each(|side| shown.open_anew(side, part.set.id));
+}
+
+/// The sides that an earlier recovery has missed, and whose chains a partner still has. Each is taken in under its old
+/// opening, with all of its bundles, provided that the validators who remain can sign for that.
+pub fn missed(shown: &Shown, part: &Part, base: &Census) -> BTreeMap<PartitionId, SetId> {
+    let can_sign = |set: &ValidatorSet| is_quorum(set, |validator| part.set.weight_of(validator) > 0);
+    let is_missed = |&(side, first): &(PartitionId, SetId)| {
+        (shown.is_run_by_partner(side) && base.sides().all(|(own, _)| own != side))
+            && shown.lineages.get(&shown.network, first).is_some_and(|set| can_sign(&set))
+    };
+    shown.sides().filter(is_missed).collect()
 }
 
 /// `needed` are the ledgers that may share a side with this one, and have bundles there of which nobody else knows.

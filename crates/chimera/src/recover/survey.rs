@@ -15,7 +15,8 @@ use chimera_types::{
 
 use super::evidence::{Edges, Source};
 use super::plan::{
-    AllFacts, Part, Plan, PlanFile, compare, doubtful_count, due_after, list_paths, lists, names, renewed, unit_count,
+    AllFacts, DISPLACED, Part, Plan, PlanFile, compare, doubtful_count, due_after, list_paths, lists, name_bookings,
+    names, renewed, unit_count,
 };
 use super::runner::{Canvasser, Runner, side_by_side};
 use super::sides;
@@ -259,10 +260,12 @@ fn survey(
     let mut findings = find_all(shown, &partitions)?;
     let opened = match findings.get(&base) {
         Some(Finding { part, census, .. }) => {
+            let mut missed = BTreeMap::new();
             if runner.on(base, |replica, _| replica.app().has_been_cut())? {
                 sides::open_lost_ones(shown, part, census);
+                missed = sides::missed(shown, part, census);
             }
-            sides::due(shown, &part.anchor, census)
+            missed.into_iter().chain(sides::due(shown, &part.anchor, census)).collect()
         }
         None => runner.decided_sides(ledger)?,
     };
@@ -286,14 +289,15 @@ fn survey(
     Ok((findings, partitions, runner.on(base, |replica, _| replica.sets().clone())?))
 }
 
-/// Whether the evidence proves a booking that an earlier recovery has lost. One in a side that the base chain's witnesses
+/// Whether the evidence proves a booking or a change that an earlier recovery has lost. One in a side that the base chain's witnesses
 /// don't know can be of no later loss.
 fn is_late(findings: &Findings, base: PartitionId, facts: &AllFacts) -> bool {
     let home = findings.get(&base).filter(|home| home.part.is_witnessed());
     let is_unknown = |at: PartitionId| home.is_some_and(|home| home.census.sides().all(|(side, _)| side != at));
-    facts
-        .iter()
-        .any(|(&at, own)| own.has_late_booking() || (at.is_opened() && is_unknown(at) && own.has_lost_booking()))
+    let was_missed = |at| home.is_some_and(|home| findings[&at].part.first < home.part.set.id);
+    facts.iter().any(|(&at, own)| {
+        own.has_late_booking() || (at.is_opened() && is_unknown(at) && (own.has_lost_booking() || was_missed(at)))
+    })
 }
 
 /// The ledgers that may have bundles with this one which no canvass would find.
@@ -347,7 +351,7 @@ pub fn plan(
         // Its units may be on sale anywhere, so all go off sale as if no disk were intact.
         if trusts_witnesses && parts().any(|(_, part)| part.is_witnessed()) && is_late(&found.0, base, &gathered.1) {
             println!(
-                "The evidence proves bookings that an earlier recovery has lost, so the plan counts on no witness.\n"
+                "The evidence proves bookings or changes that an earlier recovery has lost, so the plan counts on no witness.\n"
             );
             trusts_witnesses = false;
         } else if refuted.is_empty() {
@@ -387,10 +391,12 @@ pub fn plan(
     let unheard: BTreeSet<_> = running.flat_map(|(_, finding)| &finding.unheard).copied().collect();
     let answers = |finding: &Finding| is_quorum(&finding.part.set, |validator| !unheard.contains(validator));
     ensure!(findings.values().all(answers), "no quorum of {name} answers; start its validators first");
-    ensure!(
-        findings.values().any(|finding| finding.part.is_stuck()) || is_late(&findings, base, &facts),
-        "a quorum of {name} has intact disks, so it needs no recovery"
-    );
+    if !(findings.values().any(|finding| finding.part.is_stuck()) || is_late(&findings, base, &facts)) {
+        let named =
+            facts.iter().map(|(&at, own)| name_bookings(&network.partition_name(at), DISPLACED, own.displaced()));
+        named.flatten().for_each(|sentence| println!("{sentence}"));
+        bail!("a quorum of {name} has intact disks, so it needs no recovery");
+    }
     if !is_preliminary {
         sides::ensure_partners_have_told(&shown, (partners_to_hear(&network, &findings, base), &silent), without)?;
     }

@@ -17,6 +17,7 @@ pub type Moment = (u64, chimera_types::Height, u64);
 /// The reason of an amendment that only an attestation shows. It has the attestation's time, and may be much older.
 pub const UNSEEN_AMENDMENT: &str = "its reason was lost in a recovery";
 
+#[derive(Clone)]
 pub struct Attested {
     pub author: Author,
     pub key: String,

@@ -135,7 +135,8 @@ impl Inventory {
         examiner.facts.operations =
             operations.map(|body| (abridged(&body.digest(&mut Vec::new())), body.clone())).collect();
         let appraisals = dossiers.iter_mut().map(|dossier| examiner.examine(dossier)).collect();
-        Some((examiner.facts, appraisals))
+        let mut facts = examiner.facts;
+        self.search_kept(edge, &mut facts).map(|()| (facts, appraisals))
     }
 
     fn pool_names_at(&mut self, edge: Edge) -> Option<Vec<String>> {
@@ -406,7 +407,7 @@ impl Examiner<'_> {
             let head = head_of(record).filter(|head| self.is_lost(header, head.height.0));
             let is_lacking = head.as_ref().is_some_and(|head| self.may_lack(header, head.height.0));
             let Some(account) = head.and_then(|head| name(head.name.account.0)) else { continue };
-            match self.facts.read_record((account, sight), record, pool, &mut context) {
+            match self.facts.read_record((account, sight), (record, header.draft.time_ms), pool, &mut context) {
                 Some(()) => self.appraisal.proven += u64::from(is_lacking),
                 None => self.appraisal.note(Flaw::UnknownPool, 1),
             }

@@ -1,7 +1,7 @@
 //! What verified leaves and records say of each key in one partition. The order in which they are read makes no difference
 //! to whether a booking stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
@@ -10,10 +10,12 @@ use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
 use crate::evidence::attested::{Attested, Moment, UNSEEN_AMENDMENT, Unassigned};
+use crate::evidence::later::Later;
 use crate::evidence::refuting::Refutation;
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::extracts::legs;
 use crate::policy::restoring::{ATTESTED_OPERATION, End, Fate, Kind, Made};
+use crate::policy::revoked::Orders;
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Revocation, Role};
 use crate::records::live::legs_of;
@@ -89,6 +91,7 @@ pub struct AtTip {
 }
 
 /// An amendment by the recovering ledger.
+#[derive(Clone)]
 pub struct Move {
     pub change: Amended<PoolDigest>,
     /// If not, it is in the kept blocks for sure.
@@ -127,7 +130,10 @@ pub struct History {
     pub kept: Option<Kept>,
     /// Its answer is in a kept block that a merge may void.
     pub may_be_kept: bool,
+    /// The kept blocks have let it [expire](super::expired), although it was confirmed.
+    pub has_expired: bool,
     pub at_tip: AtTip,
+    pub later: Later,
 }
 
 impl History {
@@ -281,8 +287,16 @@ pub struct Facts {
     pub(super) pools: BTreeMap<PoolDigest, String>,
     /// By the first half of their digests.
     pub(super) operations: BTreeMap<[u8; 16], Body>,
-    /// Bookings that can't come back, since their keys have had another answer since an earlier recovery.
+    /// Bookings and changes that can't come back, since [later blocks](super::late) have overtaken them.
     pub(super) displaced: Vec<(Named, Vec<Held<PoolDigest>>)>,
+    /// The times of such changes.
+    pub(super) passed_over: BTreeSet<(Named, u64)>,
+    /// When the chain went on after its last recovery, or 0.
+    pub(super) resumed_ms: u64,
+    /// Whether an earlier recovery has lost a change of a kept booking that can still be restored.
+    pub(super) has_late_change: bool,
+    /// On a base chain.
+    pub(super) revoked: BTreeMap<PoolDigest, Orders>,
     /// By height and index.
     pub(super) unplaced: BTreeMap<(Height, u64), Unplaced>,
     pub(super) attestations: Unassigned,
@@ -325,7 +339,8 @@ impl Facts {
     pub fn add_units_to(&self, all: &mut BTreeMap<PoolDigest, Units>) {
         let booked = self.keys.values().flat_map(|history| &history.answered).flat_map(|answered| &answered.made.holds);
         let moved = self.keys.values().flat_map(|history| &history.moves).flat_map(|own| &own.change.holds);
-        let attested = self.attestations.0.values().flatten().flat_map(|own| &own.holds);
+        let assigned = self.keys.values().flat_map(|history| &history.attested);
+        let attested = self.attestations.0.values().flatten().chain(assigned).flat_map(|own| &own.holds);
         for held in booked.chain(moved).chain(attested).chain(self.unplaced.values().flat_map(|(_, holds)| holds)) {
             let units = all.entry(held.pool).or_default();
             held.units.runs().iter().for_each(|&run| units.insert(run));
@@ -334,7 +349,8 @@ impl Facts {
 
     /// The proven bookings that the kept blocks lack.
     fn lost_bookings(&self) -> impl Iterator<Item = &Answered> {
-        let answers = self.keys.values().filter(|own| !own.may_be_kept).flat_map(|own| &own.answered);
+        let answers =
+            self.keys.values().filter(|own| own.has_expired || !own.may_be_kept).flat_map(|own| &own.answered);
         answers.filter(|answered| answered.is_booking())
     }
 
@@ -342,9 +358,9 @@ impl Facts {
         self.lost_bookings().next().is_some()
     }
 
-    /// Whether an earlier recovery has lost one of those.
+    /// Whether an earlier recovery has lost one of those, or a change of a kept one.
     pub fn has_late_booking(&self) -> bool {
-        self.follows_cut && self.lost_bookings().any(|answered| !answered.is_in_sequel)
+        self.has_late_change || (self.follows_cut && self.lost_bookings().any(|answered| !answered.is_in_sequel))
     }
 
     /// Gives a booking its attestations.
@@ -437,10 +453,11 @@ impl Facts {
     }
 
     /// Reads one of an account's records, in their order. It fails if `pool` doesn't know one of a booking's pools.
+    /// `block_ms` is the time of the block or the snapshot that has it.
     pub(super) fn read_record(
         &mut self,
         (account, sight): (&str, Sight),
-        record: &[u8],
+        (record, block_ms): (&[u8], u64),
         pool: impl Fn(u64) -> Option<PoolDigest>,
         context: &mut Context,
     ) -> Option<()> {
@@ -484,6 +501,7 @@ impl Facts {
                 let kind = if head.role == Role::Booking { kind_of_booking(&made) } else { Kind::Amendment };
                 let answered = Answered { moment, kind, made, legs, is_in_sequel: self.reads_sequel };
                 if [Sight::Account, Sight::Ledger(self.ledger)].contains(&sight) {
+                    self.of(named.clone()).later.note_record(block_ms);
                     self.add_answer(named, answered);
                 } else if answered.is_booking() && self.partners.get(&named).is_none_or(|old| old.moment < moment) {
                     self.partners.insert(named, answered);
@@ -494,7 +512,9 @@ impl Facts {
                 let end = End { state, revocation: borsh::from_slice(rest).ok(), replaced_by: None };
                 let change = if state == BookingState::Booked { Change::Confirmed } else { Change::Ended(end) };
                 context.replaced.extend((state == BookingState::Replaced).then(|| (named.clone(), time_ms)));
-                self.of(named).changes.push((time_ms, change));
+                let history = self.of(named);
+                history.later.note_record(if state == BookingState::Booked { time_ms } else { 0 });
+                history.changes.push((time_ms, change));
             }
             Role::Legs(_, legs) => {
                 let time_ms = Var::deserialize(&mut rest).ok()?.0;

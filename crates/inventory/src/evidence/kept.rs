@@ -61,10 +61,15 @@ impl Riddles {
             let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
             let preempts = verdict.effect == Some(Effect::Preempted) || verdict.reason == Some(Reason::Preempted);
             let change = shown_by(body, verdict).map(|change| (time_ms, change));
+            let effect = verdict.effect;
             let (is_in_sequel, booking) = (answered.is_in_sequel, facts.of((account.into(), booking.to_string())));
             booking.is_preempted |= preempts;
             booking.is_preempted_in_sequel |= preempts && is_in_sequel;
             booking.changes.extend(change);
+            booking.later.is_given_up |= effect == Some(Effect::AlreadyExpired);
+            if matches!(effect, Some(Effect::Confirmed | Effect::Extended)) {
+                booking.later.note_use(time_ms);
+            }
         }
     }
 
@@ -105,23 +110,37 @@ impl Inventory {
         self.side(ledger).and_then(|side| side.mark(&block)).is_some_and(|mark| mark.summary.restoring.is_some())
     }
 
-    /// `contested` are the units of the lost bookings in all of the ledger's partitions.
-    pub fn add_kept(&mut self, edge: Edge, facts: &mut Facts, contested: &BTreeMap<PoolDigest, Units>) -> Option<()> {
+    fn read_kept(&mut self, edge: Edge, read: impl FnOnce(&Side, &Book, Height)) -> Option<()> {
         let (slot, sure_up_to) = (self.slot(edge.ledger)?, self.sure_up_to(edge).unwrap_or(Height::MAX));
         let side = &mut self.sides[slot];
         let is_there = side.seek(edge.block) && self.book.seek(side.state.summary.book);
-        if is_there {
-            let touched = facts.search(&side.state, &self.book.state, contested);
-            facts.compare((&side.state, &self.book.state), touched, contested, (edge.decided, sure_up_to));
-        }
+        is_there.then(|| read(&side.state, &self.book.state, sure_up_to));
         self.end_block(true);
         is_there.then_some(())
+    }
+
+    /// Completes the facts with the kept bookings that they are about.
+    pub(super) fn search_kept(&mut self, edge: Edge, facts: &mut Facts) -> Option<()> {
+        self.read_kept(edge, |side, book, sure_up_to| {
+            facts.search(side, book);
+            facts.reclaim_expired(side, book, sure_up_to);
+        })
+    }
+
+    /// `contested` are the units of the lost bookings in all of the ledger's partitions.
+    pub fn add_kept(&mut self, edge: Edge, facts: &mut Facts, contested: &BTreeMap<PoolDigest, Units>) -> Option<()> {
+        self.read_kept(edge, |side, book, sure_up_to| {
+            let touched = facts.find_contested(side, book, contested);
+            facts.compare((side, book), touched, contested, (edge.decided, sure_up_to));
+            facts.heed_later_blocks(side, book);
+            facts.revoked.extend(side.summary.revoked.iter().map(|(pool, own)| (side.pools.digest(pool), own.clone())));
+        })
     }
 }
 
 impl Facts {
-    /// Finds the booking of each amendment and attestation. Returns the kept bookings that have a contested unit, or are open holds.
-    fn search(&mut self, side: &Side, book: &Book, contested: &BTreeMap<PoolDigest, Units>) -> BTreeSet<Ordinal> {
+    /// Finds the booking of each amendment and attestation.
+    fn search(&mut self, side: &Side, book: &Book) {
         let (mut riddles, mut told, mut lost) = (Riddles::default(), Vec::new(), Vec::new());
         let (mut originals, mut deadlines, mut holds) = (Vec::new(), Deadlines::new(), Vec::new());
         for ((account, key), history) in &mut self.keys {
@@ -167,28 +186,14 @@ impl Facts {
         lost.extend(asked);
         lost.iter().for_each(|(account, key)| riddles.guess(self, (account, key), None));
 
-        let numbered = contested.iter().filter_map(|(digest, units)| Some((side.pools.find(digest)?, (digest, units))));
-        let contested = BTreeMap::from_iter(numbered);
-        for (&pool, &(&digest, _)) in &contested {
-            self.bound.insert(digest, side.pools.present(pool).to_units().without(&side.removable(pool)));
-            self.closed.insert(digest, side.summary.v2.policies.get_or_default(pool).closed);
-        }
-        let is_contested = |held: &Held<Var>| {
-            let units = contested.get(&(held.pool.0 as u32)).filter(|_| held.ledger == side.ledger);
-            units.is_some_and(|(_, units)| !units.intersection(&held.units).is_empty())
-        };
-        let accounts = account_names(book);
-        let (mut touched, mut next) = (BTreeSet::from_iter(book.holds.all()), 0);
-        let kept = touched.iter().filter_map(|&ordinal| book.records.head(ordinal).zip(book.records.answer(ordinal)));
+        let (accounts, mut next) = (account_names(book), 0);
+        let kept = book.holds.all().filter_map(|ordinal| book.records.head(ordinal).zip(book.records.answer(ordinal)));
         holds.extend(kept.map(|(head, answer)| (accounts[&head.name.account].into(), head.name.key, answer.time_ms.0)));
         for (account, key, made_ms) in holds {
             riddles.guess_extensions(self, (&account, &key), made_ms, &deadlines);
         }
-        while next < book.records.len()
-            && !(contested.is_empty() && riddles.0.is_empty() && self.attestations.0.is_empty())
-        {
-            next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, head, answer| {
-                touched.extend(answer.holds.iter().any(is_contested).then_some(ordinal));
+        while next < book.records.len() && !(riddles.0.is_empty() && self.attestations.0.is_empty()) {
+            next = book.records.visit_bookings(next..Ordinal::MAX, |_, head, answer| {
                 let (booking, legs) = ((accounts[&head.name.account], &head.name.key), legs_of(answer.holds.iter()));
                 [None, Some(1..=legs)].into_iter().for_each(|legs| riddles.guess(self, booking, legs));
                 self.assign_attestations(booking.0, booking.1);
@@ -206,7 +211,44 @@ impl Facts {
                 own.retain(|_, keys| keys.iter().any(|key| has_released((account.clone(), key.clone()))));
             }
         }
+    }
+
+    /// The kept bookings that have a contested unit, or are open holds.
+    fn find_contested(
+        &mut self,
+        side: &Side,
+        book: &Book,
+        contested: &BTreeMap<PoolDigest, Units>,
+    ) -> BTreeSet<Ordinal> {
+        let numbered = contested.iter().filter_map(|(digest, units)| Some((side.pools.find(digest)?, (digest, units))));
+        let contested = BTreeMap::from_iter(numbered);
+        for (&pool, &(&digest, _)) in &contested {
+            self.bound.insert(digest, side.pools.present(pool).to_units().without(&side.removable(pool)));
+            self.closed.insert(digest, side.summary.v2.policies.get_or_default(pool).closed);
+        }
+        let is_contested = |held: &Held<Var>| {
+            let units = contested.get(&(held.pool.0 as u32)).filter(|_| held.ledger == side.ledger);
+            units.is_some_and(|(_, units)| !units.intersection(&held.units).is_empty())
+        };
+        let (mut touched, mut next) = (BTreeSet::from_iter(book.holds.all()), 0);
+        while next < book.records.len() && !contested.is_empty() {
+            next = book.records.visit_bookings(next..Ordinal::MAX, |ordinal, _, answer| {
+                touched.extend(answer.holds.iter().any(is_contested).then_some(ordinal));
+                true
+            });
+        }
         touched
+    }
+
+    /// One of the side's own holds, with its pool's digest.
+    pub(super) fn name_pool(
+        &mut self,
+        side: &Side,
+        &Held { leg, ledger, pool, ref units }: &Held<Var>,
+    ) -> Held<PoolDigest> {
+        let digest = side.pools.digest(pool.0 as u32);
+        self.pools.entry(digest).or_insert_with(|| side.pools.name_text(pool.0 as u32));
+        Held { leg, ledger, pool: digest, units: units.clone() }
     }
 
     /// Notes an amendment of the kept blocks, which counts as lost if a merge may void it.
@@ -262,7 +304,7 @@ impl Facts {
             None => AtTip { has_ended: true, ..AtTip::default() },
         };
         let mut replaced = BTreeSet::new();
-        for (named, history) in &mut self.keys {
+        for (named, history) in self.keys.iter_mut().filter(|(_, history)| !history.has_expired) {
             let account = book.summary.accounts.get(&named.0).map(|&number| Var(number.into()));
             let Some((account, key)) = account.zip(Key::new(&named.1)) else {
                 history.answer_by_attestation(self.partners.remove(named));
@@ -322,11 +364,7 @@ impl Facts {
         for booking in
             touched.into_iter().filter_map(at).flat_map(|booking| [partner(&booking), Some(booking)]).flatten()
         {
-            let name = |&Held { leg, ledger, pool, ref units }: &Held<Var>| {
-                let digest = side.pools.digest(pool.0 as u32);
-                self.pools.entry(digest).or_insert_with(|| side.pools.name_text(pool.0 as u32));
-                Held { leg, ledger, pool: digest, units: units.clone() }
-            };
+            let name = |held| self.name_pool(side, held);
             let holds = booking.holds().iter().filter(|held| held.ledger == side.ledger).map(name).collect();
             let height = records.head(booking.ordinal).map_or(0, |head| head.height.0);
             let moment = (booking.answer.time_ms.0, height, booking.answer.index.0);

@@ -46,6 +46,10 @@ impl Moves {
         Moves(all)
     }
 
+    pub fn into_all(self) -> Vec<Move> {
+        self.0
+    }
+
     pub fn lost(&self) -> impl Iterator<Item = &Move> {
         self.0.iter().filter(|own| own.is_lost)
     }

@@ -13,10 +13,12 @@ use chimera_types::{LedgerId, PartitionId};
 
 use crate::evidence::attested::Moment;
 use crate::evidence::facts::{Answered, AtTip, Change, Facts, History, Kept, Named};
+use crate::evidence::later::Later;
 use crate::evidence::moves::{Moves, Taking};
 use crate::evidence::pages::{Claims, Doubtful, Lists};
 use crate::evidence::terms::{KeptLeg, Terms};
 use crate::policy::restoring::{End, Fate, Kind, Made, Page, Story, Title};
+use crate::policy::revoked::Orders;
 use crate::reads::audit::Audit;
 use crate::records::format::Revocation;
 use crate::records::live::legs_of;
@@ -31,7 +33,8 @@ pub struct Restored {
     pub changed: u64,
     /// The keys of refusals, cancellations and confirmations.
     pub other_keys: u64,
-    /// By account and key: the bookings that end since their units were given up, and those whose key has another answer.
+    /// By account and key: the bookings that end since their units were given up or later blocks have overtaken them, and
+    /// the bookings and changes that are left out.
     pub overtaken: Vec<Named>,
     pub displaced: Vec<Named>,
 }
@@ -80,6 +83,9 @@ struct Booking {
     at_tip: AtTip,
     /// It is permanent, and has asked to lose no more legs than it must.
     is_revoked_by_leg: bool,
+    later: Later,
+    /// What it got before this time, an earlier recovery has lost.
+    late_until_ms: u64,
 }
 
 impl Booking {
@@ -153,6 +159,20 @@ impl Booking {
         } else if legs != 0 {
             self.overtake(ledger, time_ms);
         }
+    }
+
+    /// Ends what came too late: a replacement of a booking that was used since, and legs whose units were `revoked` since.
+    fn give_way(&mut self, ledger: LedgerId, revoked: &BTreeMap<PoolDigest, Orders>) {
+        if self.later.gives_way {
+            self.replaces = None;
+            self.overtake(ledger, 0);
+        }
+        let is_revoked = |held: &&Held<PoolDigest>| {
+            let ((time_ms, ..), is_lost) = self.origin(1 << held.leg);
+            (is_lost && time_ms < self.late_until_ms)
+                && revoked.get(&held.pool).is_some_and(|orders| orders.follow(time_ms, &held.units))
+        };
+        self.overtake_legs(legs_of(self.standing().filter(is_revoked)), ledger, 0);
     }
 
     /// The leg that has this unit, as a bit, or else 0.
@@ -257,6 +277,11 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                 let may_replace = |key| is_lost && is_first && !is_released && booking.may_stand_beside(holder, key);
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
+                    // The holder has stood since, so the two had the unit on different chains.
+                    false if is_lost && moment.0 < holder.later.stood_ms() && booking.leg_with(unit) == 0 => {}
+                    false if is_first && !booking.may_be_kept && moment.0 < holder.later.kept_ms => {
+                        booking.overtake_legs(booking.leg_with(unit), ledger, 0)
+                    }
                     false if may_replace(booking.replaces.as_ref()) => {
                         // Unless that is proven, the earlier may as well have been cancelled, and doing so again ends both.
                         holder.is_overtaken |= booking.replaces.is_none() && booking.fate.end.is_none();
@@ -294,11 +319,12 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
 fn sort_out(
     partition: PartitionId,
     (account, key): Named,
-    mut history: History,
+    (mut history, resumed_ms): (History, u64),
 ) -> Result<Booking, Option<Box<Story>>> {
     let released = history.kept.as_ref().map_or(0, |kept| kept.released);
     let legs = history.kept.as_ref().map(|kept| kept.legs).or(history.answered.as_ref().map(|answered| answered.legs));
     let terms = history.kept.as_mut().map(|kept| std::mem::take(&mut kept.terms)).unwrap_or_default();
+    let is_late = history.answered.as_ref().is_some_and(|lost| !lost.is_in_sequel) && !history.may_be_kept;
     let title = |is_lost, time_ms, kind| Title { is_lost, time_ms, kind, account, key };
     let (title, moment, hold_until, by_leg, holds, made) = match (history.kept.take(), history.answered.take()) {
         (Some(Kept { moment, hold_until, is_revoked_by_leg, holds, .. }), _) => {
@@ -373,6 +399,8 @@ fn sort_out(
         may_be_kept: history.may_be_kept,
         at_tip: history.at_tip,
         is_revoked_by_leg,
+        later: history.later,
+        late_until_ms: if is_late { u64::MAX } else { resumed_ms },
     })
 }
 
@@ -389,7 +417,9 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
     let Some(ledger) = all.values().next().map(|facts| facts.ledger) else { return Restoration::default() };
     let (mut bookings, mut lists, mut claims) = (Vec::new(), Lists::default(), Claims::default());
     let (mut restored, mut unwitnessed) = (BTreeMap::<_, Restored>::new(), Vec::new());
+    let mut revoked = BTreeMap::new();
     for (partition, mut facts) in all {
+        revoked.append(&mut facts.revoked);
         facts.give_up_unplaced();
         let accounts =
             BTreeSet::from_iter(facts.keys.keys().map(|(account, _)| account).filter(|_| partition.is_opened()));
@@ -397,7 +427,7 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         known.extend(accounts.into_iter().map(|account| (partition, account.clone())));
         for (named, history) in std::mem::take(&mut facts.keys) {
             let count = u64::from(!history.may_be_kept);
-            match sort_out(partition, named, history) {
+            match sort_out(partition, named, (history, facts.resumed_ms)) {
                 Ok(booking) => bookings.push(booking),
                 Err(Some(story)) => {
                     restored.entry(partition).or_default().other_keys += count;
@@ -406,20 +436,21 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
                 Err(None) => {}
             }
         }
-        for (named, holds) in BTreeMap::from_iter(std::mem::take(&mut facts.displaced)) {
-            restored.entry(partition).or_default().displaced.push(named);
-            claims.doubt(partition, holds.iter());
+        for named in facts.displaced() {
+            restored.entry(partition).or_default().displaced.push(named.clone());
         }
+        facts.displaced.iter().for_each(|(_, holds)| claims.doubt(partition, holds.iter()));
         unwitnessed.extend(facts.may_lack_bookings.then_some(partition));
         claims.add_side(partition, facts);
     }
     bookings.sort_by(|one, other| (one.moment, &one.title).cmp(&(other.moment, &other.title)));
+    bookings.iter_mut().for_each(|booking| booking.give_way(ledger, &revoked));
     follow_replacements(&mut bookings, ledger);
     let on_sale = audit.on_sale.iter().map(|lot| (PoolDigest::of(&lot.pool), &lot.units)).collect();
     settle_units(&mut bookings, ledger, &on_sale);
     follow_replacements(&mut bookings, ledger);
 
-    for booking in bookings {
+    for mut booking in bookings {
         let (partition, is_lost) = (booking.partition, booking.title.is_lost);
         if booking.is_overtaken {
             claims.doubt(partition, booking.unreleased());
@@ -442,6 +473,13 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
             lists.add(partition, Story { title, made: None, fate, amended: Vec::new() });
         }
         claims.mention(booking.first_holds.iter().filter(|_| is_lost).chain(booking.holds.iter().filter(was_lost)));
+        // A further recovery would take a record of released legs for proof that it was confirmed.
+        if (booking.replaces.is_some() || booking.later.gives_way)
+            && booking.is_unconfirmed()
+            && booking.fate.end.is_some()
+        {
+            booking.fate.forget_releases(u8::MAX);
+        }
         let Booking { title, first_holds, moves, made, fate, replaces, is_overtaken, may_be_kept, .. } = booking;
         let amended = moves.merged().into_iter().filter(|change| fate.keeps(change.leg));
         let amended = Vec::from_iter(amended.filter_map(|change| change.with_pools(|pool| Some(claims.name(pool)))));

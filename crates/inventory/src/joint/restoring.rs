@@ -76,14 +76,6 @@ fn agreed_fate(versions: &Versions, kept: Option<&Live>, ledgers: &[LedgerId]) -
     }
 }
 
-/// Whether `other` has a unit of these `legs` of the booking.
-fn shares_units(booking: &Live, legs: u8, other: &Live) -> bool {
-    booking.holds().iter().filter(|held| legs >> held.leg & 1 == 1).any(|held| {
-        let mut alike = other.holds().iter().filter(|own| (own.ledger, own.pool) == (held.ledger, held.pool));
-        alike.any(|own| !own.units.intersection(&held.units).is_empty())
-    })
-}
-
 /// Whether cancelled legs, amendments and a confirmation can have made the attested booking of this bundle.
 fn may_have_become(bundle: &Bundle, numbers: &[u32], attested: &Answer) -> bool {
     let was_asked_for = |held: &Held<Var>| {
@@ -161,7 +153,11 @@ impl Market<'_> {
         };
         let answer = || self.book.records.answer(self.book.records.find(&name(self)?, Ordinal::MAX).first?.0);
         let is_second = title.kind == Kind::Moved;
-        if title.is_lost && !is_second && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms) {
+        let is_kept = title.is_lost && !is_second && answer().is_some_and(|answer| answer.time_ms.0 == title.time_ms);
+        let was_confirmed = versions.iter().flatten().any(|story| story.fate.is_confirmed);
+        let may_revive = is_kept && was_confirmed && self.book.summary.rules.restores_expired_holds();
+        let expired = name(self).filter(|_| may_revive).and_then(|name| Live::before_expiry(&self.book.records, name));
+        if is_kept && expired.is_none() {
             // Every ledger has kept its block after all.
             return;
         }
@@ -184,7 +180,12 @@ impl Market<'_> {
         }
         let mut booking = if title.is_lost { None } else { find(self) };
         let fate = agreed_fate(versions, booking.as_ref(), &self.ledgers);
-        if title.is_lost && self.restore_answer((title, key.clone()), versions, &fate, index).is_some() {
+        let restored = match expired {
+            Some((hold, _)) => self.revive(hold, versions, &fate),
+            None if title.is_lost => self.restore_answer((title, key.clone()), versions, &fate, index),
+            None => None,
+        };
+        if restored.is_some() {
             booking = find(self);
         }
         let unchanged = Fate::default();
@@ -271,12 +272,8 @@ impl Market<'_> {
             original =
                 other.filter(|_| is_open).and_then(|name| Live::find(&self.book.records, name, Ordinal::MAX).ok());
             original = original.filter(|original| self.partner(original).is_none());
-            amended = self.amendments_in(versions);
-            amended.retain(|change| {
-                (fate.keeps(change.leg) && (title.kind == Kind::Booking || fate.is_confirmed))
-                    && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
-            });
-            if !self.take_back((account, &answer), (fate, &amended), original.as_ref()) {
+            amended = self.lasting_amendments(versions, (&answer, title.kind), fate);
+            if !self.take_back((account, self.book.records.len(), &answer), (fate, &amended), original.as_ref()) {
                 // The ledgers may have guessed differently what a hold replaces.
                 let guesser = all.iter().rposition(|made| made.refers_to.is_some());
                 let slot = guesser.filter(|_| is_open && self.book.summary.rules.restores_replacements_exactly())?;
@@ -286,16 +283,49 @@ impl Market<'_> {
         }
         let probe = self.book.records.probe(account, &name.key);
         let size = self.record(&name, Event::Answered(probe, role, &answer));
-        let held = (0..self.sides.len()).map(|slot| self.units_held(account, slot)).sum();
-        let usage = self.book.summary.usage_mut(account);
-        usage.add(size, false);
-        usage.note_units(held);
+        self.book.summary.usage_mut(account).add(size, false);
         original.into_iter().for_each(|original| self.link(original, name.clone()));
-        self.record_fate(name.clone(), ended.as_ref().unwrap_or(fate));
+        self.record_sequel(name, ended.as_ref().unwrap_or(fate), &amended);
+        Some(())
+    }
+
+    /// Confirms a hold that has expired since an earlier recovery lost that, or does nothing to the book.
+    fn revive(&mut self, mut hold: Live, versions: &Versions, fate: &Fate) -> Option<()> {
+        let is_replacement = self.book.records.original_of(hold.ordinal).is_some();
+        let is_retired = hold.holds().iter().any(|held| self.retired_ms(held).is_some());
+        (fate.is_confirmed && !(is_replacement || is_retired || self.has_lapsed(&hold))).then_some(())?;
+        let amended = self.lasting_amendments(versions, (&hold.answer, Kind::Hold), fate);
+        self.take_back((hold.name.account, hold.ordinal, &hold.answer), (fate, &amended), None).then_some(())?;
+        self.sides.iter_mut().for_each(|side| side.state.note_kept(hold.holds()));
+        // It is no open hold, so undoing this record must not make it one.
+        hold.hold_until = Var(0);
+        self.set_state(&hold, BookingState::Booked, None);
+        self.record_sequel(hold.name, fate, &amended);
+        Some(())
+    }
+
+    /// Those of the legs that a restored booking keeps, if it is permanent.
+    fn lasting_amendments(
+        &mut self,
+        versions: &Versions,
+        (answer, kind): (&Answer, Kind),
+        fate: &Fate,
+    ) -> Vec<Amended<Var>> {
+        let mut amended = self.amendments_in(versions);
+        amended.retain(|change| {
+            (fate.keeps(change.leg) && (kind == Kind::Booking || fate.is_confirmed))
+                && answer.holds.iter().any(|held| (held.ledger, held.leg) == (change.ledger, change.leg))
+        });
+        amended
+    }
+
+    fn record_sequel(&mut self, name: Name, fate: &Fate, amended: &[Amended<Var>]) {
+        let held = (0..self.sides.len()).map(|slot| self.units_held(name.account, slot)).sum();
+        self.book.summary.usage_mut(name.account).note_units(held);
+        self.record_fate(name.clone(), fate);
         if let Some(Ok(booking)) = amended.first().map(|_| Live::find(&self.book.records, name, Ordinal::MAX)) {
             amended.iter().for_each(|change| self.record_amendment(&booking, change));
         }
-        Some(())
     }
 
     /// The answer of which these are the ledgers' parts, if they fit together.
@@ -344,14 +374,14 @@ impl Market<'_> {
     /// Takes the units that a booking still had after these amendments, unless another has one.
     fn take_back(
         &mut self,
-        (account, answer): (Var, &Answer),
+        (account, ordinal, answer): (Var, Ordinal, &Answer),
         (fate, amended): (&Fate, &[Amended<Var>]),
         original: Option<&Live>,
     ) -> bool {
         let mut now = Answer { holds: answer.holds.clone(), ..Answer::default() };
         amended.iter().for_each(|change| change.apply_to(&mut now));
         now.holds.retain(|held| fate.keeps(held.leg));
-        self.take_again((account, self.book.records.len()), &now.holds, original.map_or(&[], Live::holds))
+        self.take_again((account, ordinal), &now.holds, original.map_or(&[], Live::holds))
     }
 
     /// Appends the changes of a booking that was just restored. It has taken only the units that it keeps.
@@ -412,7 +442,7 @@ impl Market<'_> {
             match market.partner(booking) {
                 Some(original) if booking.replaces(&original) => return,
                 // It was made since an earlier recovery, or else the lists end it.
-                Some(open) if may_spare && !shares_units(booking, legs, &open) => {}
+                Some(open) if may_spare && booking.legs_shared_with(&open) & legs == 0 => {}
                 Some(open) => {
                     market.end_because(&open, why.map_or(BookingState::Expired, |_| BookingState::Revoked), why)
                 }

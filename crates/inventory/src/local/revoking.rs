@@ -49,6 +49,11 @@ impl Local<'_> {
             let exists = |pool: &PoolDigest| all.find(pool).is_some();
             self.side.summary.v2.orders.note_sent(order, |older| older.pools.iter().any(exists));
         }
+        if self.side.summary.rules.remembers_revoked_units() && self.side.summary.mending.plan.is_some() {
+            let all = &self.side.pools;
+            let own = pools.iter().filter_map(|digest| all.find(digest));
+            own.for_each(|pool| self.side.summary.revoked.note(pool, units, all.time_ms));
+        }
         self.side.order_revocation(pools, units.clone(), reason.into());
         self.report_order(report);
         Ok(())

@@ -27,6 +27,7 @@ pub mod recount;
 pub mod replays;
 pub mod restoring;
 pub mod retention;
+pub mod revoked;
 pub mod rewinds;
 pub mod sealed;
 pub mod siblings;

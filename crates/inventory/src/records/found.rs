@@ -14,7 +14,8 @@ use crate::storage::Probe;
 pub struct Found {
     /// The record that has its answer.
     pub first: Option<(Ordinal, Head)>,
-    status: Option<(Ordinal, BookingState, Ordinal)>,
+    /// The last change of state: its own ordinal, the state and the booking.
+    pub(super) status: Option<(Ordinal, BookingState, Ordinal)>,
     /// Each with its own ordinal, in no order.
     pub links: Vec<(Ordinal, Link)>,
     /// For each release of some legs: its own ordinal, the booking, and the legs that it had released by then.

@@ -104,6 +104,13 @@ impl Live {
         Ok(Live { ordinal, name, hold_until, answer, link, links, released: found.released_legs(ordinal) })
     }
 
+    /// An expired hold as it last stood, and the record of its expiry.
+    pub fn before_expiry(records: &Records, name: Name) -> Option<(Live, Ordinal)> {
+        let found = records.find(&name, Ordinal::MAX);
+        let ((.., BookingState::Expired), (expiry, ..)) = (found.booking(records)?, found.status?) else { return None };
+        Some((Live::find(records, name, expiry).ok()?, expiry))
+    }
+
     pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {
         Live::find(records, records.head(ordinal)?.name, end).ok().filter(|live| live.ordinal == ordinal)
     }
@@ -133,6 +140,14 @@ impl Live {
     /// The legs that it has, as bits.
     pub fn legs(&self) -> u8 {
         legs_of(self.holds())
+    }
+
+    /// Those of them of which `other` has a unit too.
+    pub fn legs_shared_with(&self, other: &Live) -> u8 {
+        legs_of(self.holds().iter().filter(|held| {
+            let mut alike = other.holds().iter().filter(|own| (own.ledger, own.pool) == (held.ledger, held.pool));
+            alike.any(|own| !own.units.intersection(&held.units).is_empty())
+        }))
     }
 
     /// The legs that it has lost to revocations, by any ledger or by this one.

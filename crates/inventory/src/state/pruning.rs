@@ -67,6 +67,7 @@ impl Side {
             pools_of(page).for_each(|pool| self.summary.v2.private_pools.set(pool, false));
             pools_of(page).for_each(|pool| self.summary.holders.forget(pool));
             pools_of(page).for_each(|pool| self.summary.last_terms.forget(pool));
+            pools_of(page).for_each(|pool| self.summary.revoked.forget(pool));
         }
         if first == 0 {
             self.summary.v2.clearing.informed_ms = self.informed_ms(bookings);

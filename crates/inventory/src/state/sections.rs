@@ -42,6 +42,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "pulled" => pulled,
     "replays" => replays,
     "restoring" => restoring,
+    "revoked" => revoked,
     "sent_orders" => v2.orders.sent,
 };
 

@@ -33,6 +33,7 @@ use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
+use crate::policy::revoked::Revoked;
 use crate::policy::rewinds::{Beginning, Pauses, Rewinds, Tails};
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::policy::siblings::Siblings;
@@ -141,6 +142,8 @@ pub struct SideSummary {
     /// On a base chain, by pool, the units that a recovery has closed and no reopening has named since.
     pub doubtful_units: Tree<u32, Units>,
     pub later_closures: LaterClosures,
+    /// On a base chain.
+    pub revoked: Revoked,
     pub approvals: Approvals,
     /// Of the operator's batches, and of accounts' pulls.
     pub replays: Replays,
@@ -247,6 +250,7 @@ impl Side {
             restoring: None,
             doubtful_units: Tree::default(),
             later_closures: LaterClosures::default(),
+            revoked: Revoked::default(),
             approvals: Approvals::default(),
             replays: Replays::default(),
             departures: Departures::default(),

@@ -28,6 +28,12 @@ pub struct Recovered {
 }
 
 impl Recovered {
+    /// The keys of the bookings that it names.
+    pub fn named(&self) -> BTreeSet<&str> {
+        let all = self.restoration.restored.values().flat_map(|own| own.overtaken.iter().chain(&own.displaced));
+        all.map(|(_, key)| key.as_str()).collect()
+    }
+
     /// The units of one pool that are to be restocked, to be reopened, and to stay off sale.
     pub fn lists(&self, pool: &str) -> [String; 3] {
         let units = |list: &Vec<(_, Lot)>| {
@@ -165,6 +171,17 @@ impl Disaster {
             chain.time_ms = now_ms + 10;
         }
         plan
+    }
+
+    /// Whether this evidence is reason enough for a plan of the hotel, although it has its quorum.
+    pub fn is_late(&mut self, papers: &Papers) -> bool {
+        papers.iter().any(|(partition, dossier)| {
+            let chain = &mut self.kept.chains[partition.index()];
+            let edge = Edge { may_lack_bookings: false, ..edge_of(chain, HOTEL) };
+            let (mut facts, _) = chain.app.examine(edge, &chain.sets, &mut [dossier.clone()]).unwrap();
+            chain.app.add_kept(edge, &mut facts, &Default::default()).unwrap();
+            facts.has_late_booking()
+        })
     }
 
     /// Gives each side its pages while it is solo.

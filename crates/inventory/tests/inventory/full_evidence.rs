@@ -14,9 +14,9 @@ use crate::harness::*;
 use crate::keeping::{counted, rebook};
 
 /// What to do, to which earlier booking, and a number for the details.
-type Step = (u8, usize, u16);
+pub type Step = (u8, usize, u16);
 
-fn history(steps: &[Step]) -> (Vec<Value>, Vec<String>) {
+pub fn history(steps: &[Step]) -> (Vec<Value>, Vec<String>) {
     let mut bookings = Vec::<String>::new();
     let op = |(number, &(dice, back, unit)): (usize, &Step)| {
         let (key, earlier) = (&format!("k{number}"), bookings.iter().nth_back(back).map_or("none", String::as_str));

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::disaster::*;
 use crate::harness::*;
 use crate::keeping::counted;
-use crate::lost_changes::{lose_all, papers};
+use crate::lost_changes::{assert_as_before, lose_all, papers};
 
 fn hold(key: &str) -> Value {
     with(trip(key, 1), "hold_ms", 60_000)
@@ -26,7 +26,7 @@ fn let_expire(disaster: &mut Disaster) {
 }
 
 #[test]
-fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confirmed() {
+fn a_late_confirmation_of_a_hold_that_was_given_up_since_is_not_answered_as_confirmed() {
     for has_operations in [true, false] {
         let mut disaster = Disaster::after(|world| {
             world.send(with(trip("anna", 1), "hold_ms", 60_000));
@@ -37,7 +37,9 @@ fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confi
         disaster.recover(&Vec::new());
         disaster.kept.main().time_ms += 120_000;
         disaster.resume();
-        disaster.recover(&papers(&late, has_operations));
+        assert_eq!(disaster.kept.send(amend("cancel", "undo", "anna")).effect, Some(Effect::AlreadyExpired));
+        let plan = disaster.recover(&papers(&late, has_operations));
+        assert_eq!((plan.named(), &*plan.lists("room")[2]), (["anna"].into(), "0"));
         assert_eq!(["anna", "ben"].map(|key| disaster.kept.main().state(key)), [Expired, Booked]);
         let answers = payments.map(|op| disaster.kept.send(op)).map(|outcome| (outcome.effect, outcome.reason));
         assert_eq!(answers, [(None, Some(Reason::Expired)), (Some(Effect::Confirmed), None)]);
@@ -45,13 +47,90 @@ fn a_late_confirmation_of_a_hold_that_has_expired_since_is_not_answered_as_confi
 }
 
 #[test]
-#[should_panic(expected = "the paid hold stays expired")]
 fn a_late_confirmation_brings_back_a_hold_that_has_expired_since() {
     let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
     let late = lose_all(&mut disaster, [pay("anna")]);
     let_expire(&mut disaster);
-    disaster.recover(&papers(&late, true));
+    assert!(disaster.is_late(&papers(&late, false)));
+    let plan = disaster.recover(&papers(&late, false));
     assert_eq!(disaster.kept.main().state("anna"), Booked, "the paid hold stays expired");
+    assert_as_before(&mut disaster, &["anna"]);
+    assert!(!disaster.is_late(&papers(&late, false)));
+    let kept = &mut disaster.kept;
+    assert_eq!((kept.send(pay("anna")).effect, &*plan.lists("room")[0]), (Some(Effect::Confirmed), "1-9"));
+    assert_eq!(counted(kept), [1, 1]);
+    kept.send(amend("cancel", "last", "anna"));
+    assert_eq!(counted(kept), [0, 0]);
+}
+
+#[test]
+fn an_expired_hold_whose_unit_is_sold_again_comes_back_revoked() {
+    let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
+    let late = lose_all(&mut disaster, [pay("anna")]);
+    let_expire(&mut disaster);
+    disaster.kept.send(json!({"op": "reopen", "key": "doubtful", "ledger": "hotel", "pools": ["room"], "units": [0]}));
+    disaster.kept.order(with(move_rooms("home", 0, "hotel+rail", "hotel"), "count", 10));
+    disaster.resume();
+    let room = json!({"op": "book", "key": "ben", "legs": [{"ledger": "hotel", "pools": ["room"], "units": [0]}]});
+    assert_eq!(disaster.kept.send(room).reason, None);
+    assert_eq!(disaster.recover(&papers(&late, false)).named(), ["anna"].into());
+    let states = [("hotel+rail", "anna"), ("hotel", "ben")].map(|(at, key)| disaster.kept.chain(at).state(key));
+    assert_eq!((states, counted(&mut disaster.kept)), ([Revoked, Booked], [0, 0]));
+}
+
+#[test]
+fn an_original_stands_if_its_paid_replacement_has_expired_since() {
+    let mut disaster = Disaster::after(|world| {
+        with_berths(world);
+        world.send(held_change());
+    });
+    lose_all(&mut disaster, [pay("new")]);
+    let late = disaster.gateway(account(), |_| ());
+    let_expire(&mut disaster);
+    assert_eq!(disaster.recover(&late).named(), ["new", "old"].into());
+    assert_eq!(["old", "new"].map(|key| disaster.kept.main().state(key)), [Booked, Expired]);
+}
+
+#[test]
+fn a_late_cancel_spares_a_hold_that_was_paid_for_since() {
+    let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
+    let late = papers(&lose_all(&mut disaster, [amend("cancel", "undo", "anna")]), false);
+    disaster.recover(&Vec::new());
+    disaster.kept.send(pay("anna"));
+    assert!(!disaster.is_late(&late));
+    assert_eq!(disaster.recover(&late).named(), ["anna"].into());
+    assert_eq!(disaster.kept.main().state("anna"), Booked);
+}
+
+#[test]
+fn a_late_cancel_ends_a_hold_whose_payment_the_first_recovery_has_restored() {
+    let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
+    let lost = lose_all(&mut disaster, [pay("anna"), amend("cancel", "undo", "anna")]);
+    disaster.recover(&papers(&lost[..1], false));
+    assert_eq!(disaster.recover(&papers(&lost, false)).named(), [].into());
+    assert_eq!(disaster.kept.main().state("anna"), Cancelled);
+}
+
+#[test]
+fn a_revocation_spares_other_units_and_what_a_later_recovery_has_lost() {
+    let flood = |key, unit| json!({"op": "revoke", "key": key, "ledger": "hotel", "pools": ["room"], "units": [unit], "reason": "flood"});
+    let recovered = || {
+        let mut disaster = Disaster::after(|_| ());
+        let late = lose_all(&mut disaster, [trip("anna", 1), trip("ben", 1)]);
+        let plan = disaster.recover(&Vec::new());
+        disaster.load_lists(&plan);
+        disaster.kept.stock("rail", "seat", "5-9", "hotel+rail");
+        [("first", 1), ("second", 7)].into_iter().for_each(|(key, unit)| _ = disaster.kept.send(flood(key, unit)));
+        disaster.resume();
+        (disaster.kept, late)
+    };
+    let [(lost, mut late), (kept, _)] = [recovered(), recovered()];
+    let (mut disaster, mut carl) = (Disaster { lost, kept }, trip("carl", 1));
+    carl["legs"][0] = json!({"ledger": "hotel", "pools": ["room"], "units": [7]});
+    late.extend(lose_all(&mut disaster, [carl]));
+    disaster.recover(&Vec::new());
+    assert_eq!(disaster.recover(&papers(&late, true)).named(), ["ben"].into());
+    assert_eq!(["anna", "ben", "carl"].map(|key| disaster.kept.main().state(key)), [Booked, Revoked, Booked]);
 }
 
 /// What becomes of Anna's paid hold if its pool is revoked between the two recoveries.
@@ -72,7 +151,6 @@ fn an_expired_hold_does_not_come_back_in_a_pool_that_was_revoked_since() {
 }
 
 #[test]
-#[should_panic(expected = "it stands in a revoked pool")]
 fn a_lost_booking_does_not_come_back_in_a_pool_that_was_revoked_since() {
     assert_eq!(after_flood(false), Revoked, "it stands in a revoked pool");
 }
@@ -181,7 +259,10 @@ fn a_late_cancel_frees_no_unit_that_a_standing_replacement_has() {
     let mut change = held_change();
     change["legs"][1] = json!({"ledger": "rail", "keep": 1});
     let mut world = late_cancel(change);
-    assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), ([Booked, Expired], [1, 0]));
+    assert_eq!((["old", "new"].map(|key| world.main().state(key)), counted(&mut world)), ([Booked, Held], [1, 1]));
+    // The lost cancel's key is free, so that it can be repeated.
+    world.send(amend("cancel", "undo", "new"));
+    assert_eq!((world.send(cancel_seat("shorten")).effect, counted(&mut world)), (Some(Effect::Released), [1, 0]));
 }
 
 /// A replacement with other units than the original's is held after `end` was lost.
@@ -196,19 +277,16 @@ fn expect_newer_hold_to_outlast(end: Value) {
 }
 
 #[test]
-#[should_panic(expected = "the newer hold has ended")]
 fn a_late_cancel_spares_a_replacement_that_was_held_since() {
     expect_newer_hold_to_outlast(amend("cancel", "undo", "old"));
 }
 
 #[test]
-#[should_panic(expected = "the newer hold has ended")]
 fn a_late_replacement_spares_one_that_was_held_since() {
     expect_newer_hold_to_outlast(with(trip("other", 1), "replaces", "old"));
 }
 
 #[test]
-#[should_panic(expected = "the newer hold has ended")]
 fn a_late_amendment_spares_a_replacement_that_was_held_since() {
     let to = json!({"pools": ["room"], "units": [7]});
     expect_newer_hold_to_outlast(json!({"op": "amend", "key": "move", "ledger": "hotel", "partition": "hotel+rail",
@@ -216,7 +294,6 @@ fn a_late_amendment_spares_a_replacement_that_was_held_since() {
 }
 
 #[test]
-#[should_panic(expected = "it can be confirmed")]
 fn a_lost_replacement_ends_with_an_original_that_was_revoked_since() {
     let mut disaster = Disaster::after(with_berths);
     let late = lose_all(&mut disaster, [held_change()]);
@@ -256,7 +333,16 @@ fn a_late_extension_brings_back_a_hold_that_has_expired_since() {
 }
 
 #[test]
-#[should_panic(expected = "no plan would be made")]
+fn a_late_extension_of_a_hold_that_has_expired_since_is_not_answered_as_extended() {
+    let mut disaster = Disaster::after(|world| _ = world.send(hold("anna")));
+    let longer = with(amend("extend", "longer", "anna"), "hold_ms", 3_600_000);
+    let late = lose_all(&mut disaster, [longer.clone()]);
+    let_expire(&mut disaster);
+    assert_eq!(disaster.recover(&papers(&late, true)).named(), ["anna"].into());
+    assert_eq!(disaster.kept.send(longer).reason, Some(Reason::Expired));
+}
+
+#[test]
 fn a_late_cancel_is_reason_enough_for_a_plan() {
     let mut disaster = Disaster::after(with_berths);
     let (_, mut late) = certificates([&disaster.lose(amend("cancel", "undo", "old"))]).remove(0);

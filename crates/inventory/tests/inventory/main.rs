@@ -35,6 +35,7 @@ mod keeping;
 mod keys;
 mod lapsing;
 mod late_evidence;
+mod late_histories;
 mod leaving;
 mod lost_changes;
 mod mending;

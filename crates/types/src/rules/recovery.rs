@@ -1,10 +1,20 @@
-//! How rules 5 carry out a recovery's lists, and how rules 6 prove recoveries.
+//! How rules 5 carry out a recovery's lists, and how rules 6 prove recoveries and take late evidence.
 
 use super::Rules;
 
 impl Rules {
     /// A leaf names the recoveries that its chains have come through. Before, that part of a token was its gateway's word.
     pub fn proves_recoveries(self) -> bool {
+        self >= Rules::V6
+    }
+
+    /// A base chain that has been recovered remembers which units its orders to revoke have covered.
+    pub fn remembers_revoked_units(self) -> bool {
+        self >= Rules::V6
+    }
+
+    /// A list can confirm a hold that has expired since an earlier recovery lost its confirmation.
+    pub fn restores_expired_holds(self) -> bool {
         self >= Rules::V6
     }
 

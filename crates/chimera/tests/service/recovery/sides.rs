@@ -398,6 +398,39 @@ fn a_partner_that_was_given_up_returns_to_a_partition_that_the_plan_has_missed()
 }
 
 #[test]
+fn a_late_plan_takes_in_the_partition_that_was_missed_once_the_partner_is_back() {
+    let mut site = open_site(&["a"]);
+    site.back_up("a");
+    let lost = site.book_in("lost", "air+hotel");
+    site.lose(&["a", GATEWAY]);
+    site.stop("r");
+    site.plan_on("a", "hotel", "--out hotel.plan --without air --without bus --without rail").ok();
+    site.carry_through("hotel", &["a"]);
+    site.start("r");
+    site.await_ready(GATEWAY);
+    site.load_lists("hotel");
+
+    site.stop(GATEWAY);
+    for file in ["hotel.halt", "hotel.late"] {
+        eventually("its API", || site.get("r", "/healthz"));
+        let plan = site.plan_on("a", "hotel", &format!("--out {file}")).ok().out;
+        assert!(plan.contains("It takes in air+hotel,"), "{plan}");
+        site.approve(file, "hotel").ok();
+        match (site.sign("a", file), file) {
+            (signed, "hotel.halt") => signed.fails_with("must first come to rest"),
+            (signed, _) => drop(signed.ok()),
+        }
+    }
+    site.finish("hotel.late", &["a"]).ok();
+    site.start(GATEWAY);
+    site.await_ready(GATEWAY);
+    site.load_lists_of("hotel", "late");
+    // The side is an epoch behind, and must catch up.
+    site.run("hotel", "validators set --ledger hotel a=2").ok();
+    site.check_sells_the_rest(&[lost]);
+}
+
+#[test]
 fn a_gateways_disk_keeps_the_unit_of_a_bundle_with_a_partner_that_is_given_up() {
     let mut site = open_site(&["a"]);
     site.back_up("a");
