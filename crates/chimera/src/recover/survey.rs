@@ -351,7 +351,7 @@ pub fn plan(
         // Its units may be on sale anywhere, so all go off sale as if no disk were intact.
         if trusts_witnesses && parts().any(|(_, part)| part.is_witnessed()) && is_late(&found.0, base, &gathered.1) {
             println!(
-                "The evidence proves bookings or changes that an earlier recovery has lost, so the plan counts on no witness.\n"
+                "The evidence proves changes or bookings that an earlier recovery has lost, so the plan counts on no witness.\n"
             );
             trusts_witnesses = false;
         } else if refuted.is_empty() {
