@@ -108,6 +108,16 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     proof = client.send({"op": "attest", "key": f"proof-{key}", "partition": partition, "booking": change})
     print("attested:", proof["holds"])
 
+    # The traveler flies instead. The flight is booked in the airline's own partition, and the seat is released.
+    flight = f"SK88/{key}"
+    with operator_of("air") as airline:
+        airline.send({"op": "stock", "key": key, "ledger": "air", "pool": flight, "units": "0-9", "partition": "air"})
+    legs = [{"ledger": "hotel", "keep": 1}, {"ledger": "air", "pools": [flight], "count": 1}]
+    flown = client.send(
+        {"op": "book", "key": f"fly-{key}", "replaces": {"partition": partition, "booking": change}, "legs": legs}
+    )
+    print("flies on:", flown["holds"], "and no longer has:", flown["replaced"]["holds"])
+
     cancelled = client.send({"op": "cancel", "key": f"undo-{key}", "partition": partition, "booking": change})
     print("cancelled:", cancelled["effect"])
 

@@ -19,7 +19,7 @@ OPTIONS, READ_OPTIONS = {"wait_ms", "assurance"}, {"consistency", "after"}
 # TypeScript tells outcomes apart by their status. A field that is named in neither set is offered on both kinds.
 ONLY_OF_WRITES = {
     *("key", "reason", "leg", "effect", "index", "time_ms", "unsettled"),
-    *("holds", "expires_ms", "terms", "moved", "pages", "epoch", "certificate"),
+    *("holds", "expires_ms", "terms", "moved", "pages", "epoch", "replaced", "certificate"),
 }
 ONLY_OF_READS = {
     *("free", "booked", "pending", "closed", "rules", "booking", "bookings", "account", "pools", "changes", "moves"),
@@ -125,6 +125,8 @@ def typescript(types: Schema, operations: Schema) -> Schema:
     def answer(statuses: list[str], fields: Collection[str], required: Iterable[str] = ()) -> Schema:
         return only(outcome, fields, required, status={"enum": statuses})
 
+    outcome["properties"]["replaced"]["tsType"] = "FinalOutcome"
+    del outcome["properties"]["replaced"]["$ref"]
     fields = outcome["properties"].keys() - {"error"}
     certified = ["key", "partition", "height", "index", "certificate"]
     pending = answer(["pending"], ["key", "partition", "reason", "passed_over"])

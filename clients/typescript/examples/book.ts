@@ -90,6 +90,18 @@ if (amended.status !== "committed") throw new Error(`not reseated: ${JSON.string
 const proof = await client.send({ op: "attest", key: `proof-${key}`, partition, booking: change });
 if (proof.status !== "committed") throw new Error(`not attested: ${JSON.stringify(proof)}`);
 
+// The traveler flies instead. The flight is booked in the airline's own partition, and the seat is released.
+const flight = `SK88/${key}`;
+await operatorOf("air").send({ op: "stock", key, ledger: "air", pool: flight, units: "0-9", partition: "air" });
+const byAir: Leg[] = [
+  { ledger: "hotel", keep: 1 },
+  { ledger: "air", pools: [flight], count: 1 },
+];
+const replaces = { partition, booking: change };
+const flown = await client.send({ op: "book", key: `fly-${key}`, replaces, legs: byAir });
+if (flown.status !== "committed" || !flown.replaced?.holds) throw new Error(`no flight: ${JSON.stringify(flown)}`);
+console.log("flies on:", flown.holds, "and no longer has:", flown.replaced.holds);
+
 const cancelled = await client.send({ op: "cancel", key: `undo-${key}`, partition, booking: change });
 if (cancelled.status !== "committed") throw new Error(`not cancelled: ${JSON.stringify(cancelled)}`);
 console.log("cancelled:", cancelled.effect);

@@ -55,7 +55,9 @@ export type OpKind =
   | "extend"
   | "statement"
   | "pull"
-  | "operator_pull";
+  | "operator_pull"
+  | "intent"
+  | "finish";
 /**
  * Whose decision makes an outcome final.
  *
@@ -300,7 +302,8 @@ export type Reason =
   | "marked"
   | "offer_keys"
   | "offer_expired"
-  | "stop_sell";
+  | "stop_sell"
+  | "change_expired";
 /**
  * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
@@ -309,6 +312,7 @@ export type Reason =
  */
 export type Leg =
   | {
+      add?: never;
       /**
        * Options, of which the first that is wholly available is taken.
        */
@@ -325,6 +329,7 @@ export type Leg =
       units?: never;
     }
   | {
+      add?: never;
       any_of?: never;
       count: number;
       keep?: never;
@@ -338,6 +343,7 @@ export type Leg =
       units?: never;
     }
   | {
+      add?: never;
       any_of?: never;
       count?: never;
       keep?: never;
@@ -351,6 +357,11 @@ export type Leg =
       units: number[];
     }
   | {
+      /**
+       * With `keep`: more pools for the leg, such as another night. It takes as many units of each as it has of its last pool, or
+       * with `same_units` the same ones.
+       */
+      add?: string[];
       any_of?: never;
       count?: never;
       /**
@@ -363,6 +374,28 @@ export type Leg =
       pools?: string[];
       same_units?: false;
       units?: number[];
+    }
+  | {
+      /**
+       * With `keep`: more pools for the leg, such as another night. It takes as many units of each as it has of its last pool, or
+       * with `same_units` the same ones.
+       */
+      add: string[];
+      any_of?: never;
+      count?: never;
+      /**
+       * Carries over the leg with this number from the booking that `replaces` names. With `pools` or `units`, it
+       * keeps only those.
+       */
+      keep: number;
+      ledger: string;
+      offer?: Offer;
+      pools?: string[];
+      /**
+       * Takes the same unit numbers from each pool of an option.
+       */
+      same_units?: boolean;
+      units?: number[];
     };
 /**
  * What an operator's revocation does to a booking that isn't a hold.
@@ -372,11 +405,25 @@ export type Leg =
  */
 export type OnRevoke = "bundle" | "leg";
 /**
+ * A booking's key, if it is in the partition of exactly the legs' ledgers. Any other needs its partition too.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Replaces".
+ */
+export type Replaces = string | BookingIn;
+/**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "BookingState".
  */
 export type BookingState =
   "booked" | "cancelled" | "refused" | "pending" | "unknown" | "held" | "expired" | "replaced" | "revoked";
+/**
+ * How far a change of suppliers has come in the old booking's partition.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "IntentState".
+ */
+export type IntentState = "open" | "confirmed" | "cancelled" | "expired";
 /**
  * Any `count` units, or the listed `units`, of every one of `pools`.
  *
@@ -404,7 +451,7 @@ export type CheckOption =
  */
 export type Consistency = "latest" | "local";
 /**
- * What a cancellation, a confirmation or an extension did.
+ * What a cancellation, a confirmation, an extension or a step of a change of suppliers did.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Effect".
@@ -420,7 +467,10 @@ export type Effect =
   | "already_confirmed"
   | "already_revoked"
   | "extended"
-  | "unchanged";
+  | "unchanged"
+  | "intended"
+  | "changed"
+  | "abandoned";
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "ErrorCode".
@@ -1132,10 +1182,7 @@ export interface Book {
   legs: Leg[];
   on_revoke?: OnRevoke;
   op: "book";
-  /**
-   * The key of a booking in the same partition, which ends if and only if this one succeeds.
-   */
-  replaces?: string;
+  replaces?: Replaces;
   /**
    * 32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed.
    */
@@ -1144,6 +1191,19 @@ export interface Book {
    * Reaches the ledgers only as a keyed digest.
    */
   traveler?: string;
+}
+/**
+ * A booking, and the partition that it is in.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "BookingIn".
+ */
+export interface BookingIn {
+  /**
+   * The booking's key.
+   */
+  booking: string;
+  partition: string;
 }
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -1235,6 +1295,7 @@ export interface Change {
   extended_to_ms?: number;
   height: number;
   holds: Hold[];
+  intent?: IntentNote;
   /**
    * Those of the legs in this change that have a note.
    */
@@ -1271,6 +1332,20 @@ export interface Change {
    * That of its block, unless 0.1.0 made that.
    */
   time_ms?: number;
+}
+/**
+ * A change of suppliers, as the feed of the old booking shows it.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "IntentNote".
+ */
+export interface IntentNote {
+  expires_ms: number;
+  /**
+   * That of the change, and so of the booking with the new legs.
+   */
+  key: string;
+  state: IntentState;
 }
 /**
  * Judges each option by itself, as `book` would, and takes nothing.
@@ -1414,6 +1489,7 @@ export interface FinalOutcome {
    */
   pruned_ms?: number;
   reason?: Reason;
+  replaced?: FinalOutcome;
   statement?: Turnover;
   status: "committed" | "refused";
   /**

@@ -61,8 +61,13 @@ async fn main() -> anyhow::Result<()> {
         Leg { ledger: "rail".into(), pools: vec![format!("Wien-Graz/{key}")], units: Some(vec![7]), ..Leg::default() };
     let legs = vec![seat, Leg { ledger: "hotel".into(), keep: Some(1), ..Leg::default() }];
     let change = format!("change-{key}");
-    let book =
-        Book { key: change.clone(), replaces: Some(key.clone()), hold_ms: Some(60_000), legs, ..Book::default() };
+    let book = Book {
+        key: change.clone(),
+        replaces: Some(key.as_str().into()),
+        hold_ms: Some(60_000),
+        legs,
+        ..Book::default()
+    };
     let changed = client.send(Operation::Book(book)).await?;
     ensure!(changed.status == Status::Committed, "not changed: {changed:?}");
     let extend = ExtendHold {

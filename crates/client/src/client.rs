@@ -203,10 +203,12 @@ impl Client {
         if *verdict == Err(VerifyError::UnknownPartition) {
             self.follow_directory(Some(gateway)).await?;
         }
-        match op.partition(self.network()) {
-            Ok(partition) => self.follow(Some(gateway), partition).await,
-            Err(_) => Ok(()),
+        let old = if let Operation::Book(book) = op { book.old_partition(self.network()).ok().flatten() } else { None };
+        let own = op.partition(self.network()).ok();
+        for partition in own.into_iter().chain(old.filter(|&old| Some(old) != own)) {
+            self.follow(Some(gateway), partition).await?;
         }
+        Ok(())
     }
 
     /// Verifies whatever an answer claims to have settled, and remembers its token. `sent` is when the call began.
@@ -246,7 +248,8 @@ impl Client {
                 verifier.verify(outcome, Expected { account, ..request.into() })?
             }
         }
-        if let Some(certificate) = outcome.certificate.as_ref().filter(|one| verifier.had_retired(one, sent)) {
+        let retired = outcome.parts().flat_map(|part| &part.certificate).find(|one| verifier.had_retired(one, sent));
+        if let Some(certificate) = retired {
             if !certificate.proof.as_ref().is_some_and(|proof| proof.header.draft.partition.is_opened()) {
                 return Err(VerifyError::Retired);
             }
@@ -256,7 +259,7 @@ impl Client {
             return Ok(());
         }
         read_tokens.learn_of(verifier.network());
-        if !read_tokens.note_answer(outcome) && outcome.is_ahead_of(verifier.network()) {
+        if outcome.parts().any(|part| !read_tokens.note_answer(part) && part.is_ahead_of(verifier.network())) {
             return Err(VerifyError::UnknownPartition);
         }
         Ok(())

@@ -41,6 +41,13 @@ impl Client {
     ///
     /// It asks the gateways in turn until it has them, since one that is behind can't tell that it lacks any.
     pub async fn fetch_sets_for(&self, outcome: &Outcome) -> Result<(), Error> {
+        for part in outcome.parts() {
+            self.fetch_sets_for_part(part).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_sets_for_part(&self, outcome: &Outcome) -> Result<(), Error> {
         let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
         let proof = proof.ok_or(VerifyError::Missing)?;
         let partition = proof.header.draft.partition;

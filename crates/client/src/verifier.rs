@@ -276,10 +276,18 @@ impl Verifier {
         lock(&self.remembered).by_block.values_mut().for_each(|proofs| proofs.retain(|verified| stands(verified)));
     }
 
-    /// Checks that the certificate, as it stands, proves this outcome and that it is the expected one.
+    /// Checks that the certificate, as it stands, proves this outcome and that it is the expected one. A change of suppliers has two.
     pub fn check<'a>(&self, outcome: &Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
         let expected = expected.into();
-        self.check_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error))
+        if outcome.replaced.is_some() {
+            let mut decision = outcome.clone();
+            let finish = decision.replaced.take().expect("it has one");
+            self.check_known(&decision, expected).map_err(|error| self.explain(&decision, expected, error))?;
+            self.check(&finish, Expected { op: None, ..expected })?;
+        } else {
+            self.check_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error))?;
+        }
+        outcome.check_finish(expected.op, self.network())
     }
 
     /// Puts a failure down to the directory, if the outcome or its operation names a partition that this verifier doesn't know.
@@ -308,8 +316,12 @@ impl Verifier {
     ///
     /// The certificate is then given the one that was verified, so that it passes offline too.
     pub fn verify<'a>(&self, outcome: &mut Outcome, expected: impl Into<Expected<'a>>) -> Result<(), VerifyError> {
-        let expected = expected.into();
-        self.verify_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error))
+        let (expected, finish) = (expected.into(), outcome.replaced.take());
+        let verdict = self.verify_known(outcome, expected).map_err(|error| self.explain(outcome, expected, error));
+        outcome.replaced = finish;
+        verdict?;
+        outcome.replaced.iter_mut().try_for_each(|finish| self.verify(finish, Expected { op: None, ..expected }))?;
+        outcome.check_finish(expected.op, self.network())
     }
 
     fn verify_known(&self, outcome: &mut Outcome, expected: Expected) -> Result<(), VerifyError> {

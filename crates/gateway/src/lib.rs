@@ -17,6 +17,7 @@
 //! | `queries` | read barriers, and the reads and feeds that wait |
 //! | `workflows`, `pulls` | operations that visit several partitions, such as a search, a move's arrival or a booking that pulls units |
 //! | `router` | the way into each partition and its readiness, in a map that can grow |
+//! | `changes` | the three writes of a change of suppliers, and the finish of those that were left open |
 //! | `service` | one partition's work on its worker, and its polls of the validators for the status |
 //! | `http` | connections, tokens, parsing, JSON and metrics |
 
@@ -45,11 +46,13 @@ mod workflows;
 
 mod router;
 
+mod introduction;
 mod spanning;
+
+mod changes;
 
 mod growth;
 mod http;
-mod introduction;
 mod service;
 
 mod archive;

@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::changes::orphans;
 use crate::config::{ApiConfig, GatewayConfig, ValidatorConfig};
 use crate::growth;
 use crate::http::api::Api;
@@ -109,6 +110,7 @@ impl Server {
         shared.connect(node.handle());
         probe_disk(Arc::downgrade(&shared.health), data_dir)?;
         workers[0].spawn(router::watch(router.clone()));
+        workers[0].spawn(orphans::adopt(router.clone()));
         let mut registry = Registry::default();
         node.handle().register_metrics(&mut registry);
         let metrics = Metrics::register(&mut registry);

@@ -146,6 +146,27 @@ pub struct Outbox {
     to_wake: Vec<Arc<Mailbox>>,
 }
 
+impl Certified {
+    /// With all of its certificate but the proof.
+    pub fn outcome(&self, network: &Network) -> Outcome {
+        let Certified { names, salt, assurance, receipts, entry, command, arrivals, passed_over, .. } = self;
+        let receipt = receipts.receipt(*entry, *command).expect("the batcher saw that the entry had effect");
+        let mut outcome = receipt.outcome_with(network, names, *salt, *assurance, None);
+        outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
+        if outcome.reason.is_some_and(Reason::can_be_pulled_for) {
+            outcome.passed_over = passed_over.iter().map(|&source| network.partition_name(source).into()).collect();
+        }
+        outcome
+    }
+
+    /// With that too.
+    pub fn whole_outcome(&self, network: &Network) -> Outcome {
+        let mut outcome = self.outcome(network);
+        outcome.certificate.iter_mut().for_each(|own| own.proof = Some(self.proof.proof.clone().into()));
+        outcome
+    }
+}
+
 impl SharedProof {
     pub fn new(proof: Proof, ordered: Instant) -> Arc<SharedProof> {
         Arc::new(SharedProof { proof, ordered, known: Instant::now(), json: OnceLock::new() })

@@ -70,6 +70,7 @@ pub use crate::reads::admissions::Admissions;
 pub use crate::reads::audit::{Audit, reconcile};
 pub use crate::reads::bookings::BookingsPage;
 pub use crate::reads::census::Census;
+pub use crate::reads::changes::OpenIntent;
 pub use crate::reads::feed::{Audience, FeedPage};
 pub use crate::reads::openings::Destinations;
 pub use crate::reads::plan::{Plan, first_available, has_rival_legs, plan, pooled, ranks, short_leg};

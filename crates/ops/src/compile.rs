@@ -3,7 +3,7 @@
 use chimera_types::{LedgerId, Network, PartitionId, byte_string};
 
 use crate::wire::{Command, Key, PoolDigest, short_digest};
-use crate::{Book, ErrorCode, OpError, Operation, nfc};
+use crate::{ErrorCode, OpError, Operation, nfc};
 
 byte_string!(
     /// Hides one booking's traveler from the ledgers. The certificate carries it, so that its holder can check the
@@ -18,10 +18,14 @@ byte_string!(
 pub struct TravelerKey(pub [u8; 32]);
 
 impl TravelerKey {
-    /// The salt of an operation that names a traveler.
+    /// The salt of a booking that names a traveler, or changes suppliers.
     pub fn salt(&self, op: &Operation) -> Option<Salt> {
-        let Operation::Book(Book { key, traveler: Some(_), .. }) = op else { return None };
-        Some(Salt(short_digest(&[b"chimera/1/salt", &self.0, key.as_bytes()])))
+        let Operation::Book(book) = op else { return None };
+        (book.traveler.is_some() || book.changes_suppliers()).then(|| self.salt_for(&book.key))
+    }
+
+    pub fn salt_for(&self, key: &str) -> Salt {
+        Salt(short_digest(&[b"chimera/1/salt", &self.0, key.as_bytes()]))
     }
 }
 

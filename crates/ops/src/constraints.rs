@@ -68,8 +68,8 @@ pub fn constrain(schemas: &mut Value) {
 /// A field counts as absent when it is null, an empty list or false.
 pub(crate) fn given(present: &[&str], absent: &[&str]) -> Value {
     let rule = |field: &str, is_present: bool| match (field, is_present) {
-        ("pools" | "any_of" | "validators", true) => json!({"minItems": 1}),
-        ("pools" | "any_of" | "validators", false) => json!({"maxItems": 0}),
+        ("pools" | "add" | "any_of" | "validators", true) => json!({"minItems": 1}),
+        ("pools" | "add" | "any_of" | "validators", false) => json!({"maxItems": 0}),
         ("all" | "same_units" | "all_or_none" | "waive", _) => json!({"const": is_present}),
         (_, true) => json!({"not": {"type": "null"}}),
         (_, false) => json!({"type": "null"}),

@@ -64,7 +64,7 @@ words! {
         InvalidValidators,
         /// Stock for a pool that is retired, or the confirmation of a hold on one.
         Retired,
-        /// The booking to replace has a held replacement already, or is one. Confirm or cancel that first.
+        /// The booking to replace has a held replacement already, or is one, or is changing its suppliers.
         ReplacementOpen,
         /// Legs compete for a pool, and the limit on work ended the search among their choices. Or the booking to
         /// replace has had 32 held replacements, the one to amend 64 amendments, or the hold 32 extensions.
@@ -107,7 +107,7 @@ words! {
         RivalCharter,
         /// A partner has a charter that the ledger has not been given.
         UnknownCharter,
-        /// The booking to amend is a hold.
+        /// The booking to amend, or to give other suppliers, is a hold.
         Unconfirmed,
         /// The leg's operator has marked it, so it can't be cancelled or replaced.
         Marked,
@@ -117,6 +117,8 @@ words! {
         OfferExpired,
         /// Another rule of a pool.
         StopSell,
+        /// A change of suppliers has run out of time. In `replaced` it means that the old legs stand beside the new.
+        ChangeExpired,
     }
 
     /// Whose decision makes an outcome final.
@@ -127,7 +129,7 @@ words! {
         Own,
     }
 
-    /// What a cancellation, a confirmation or an extension did.
+    /// What a cancellation, a confirmation, an extension or a step of a change of suppliers did.
     pub enum Effect {
         Released,
         AlreadyCancelled,
@@ -142,6 +144,23 @@ words! {
         Extended,
         /// The hold had that much time already, or all that the booking which it would replace allows.
         Unchanged,
+        /// A change of suppliers has begun.
+        Intended,
+        /// It has released the old booking's `holds`, which are all that it didn't keep.
+        Changed,
+        /// It has left the old booking as it was.
+        Abandoned,
+    }
+
+    /// How far a change of suppliers has come in the old booking's partition.
+    pub enum IntentState {
+        Open,
+        /// The new legs are booked, and those that weren't kept are released.
+        Confirmed,
+        /// The new legs were refused.
+        Cancelled,
+        /// Nothing was released, though the new legs may be booked.
+        Expired,
     }
 
     pub enum BookingState {
@@ -201,6 +220,14 @@ parts! {
         pub waive: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub mark: Option<String>,
+    }
+
+    /// A change of suppliers, as the feed of the old booking shows it.
+    pub struct IntentNote {
+        /// That of the change, and so of the booking with the new legs.
+        pub key: String,
+        pub state: IntentState,
+        pub expires_ms: u64,
     }
 
     pub struct Booking {
@@ -315,6 +342,9 @@ parts! {
         pub replaced_by: Option<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub amended: Option<Amendment>,
+        /// Only in the account's feed: a change of suppliers has begun or ended. Any release has an item of its own, just before.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub intent: Option<IntentNote>,
         /// The ledger whose operator has revoked it or those legs.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub revoked_by: Option<String>,
@@ -432,6 +462,10 @@ pub struct Outcome {
     pub terms: Option<Hash>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub statement: Option<Box<Turnover>>,
+    /// For a change of suppliers that is committed: what became of the old booking, with that partition's certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(no_recursion))]
+    pub replaced: Option<Box<Outcome>>,
     /// What a move of `all` moved.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved: Vec<Lot>,

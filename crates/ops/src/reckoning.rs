@@ -82,6 +82,7 @@ impl<'a> Reckoning<'a> {
             Vec::from_iter(all.iter().filter(|hold| hold.ledger == *ledger).map(part))
         });
         let concerns_it = match &change.amended {
+            _ if change.intent.is_some() => false,
             Some(amended) => amended.ledger == *ledger,
             None if change.released.is_empty() => !holds.is_empty(),
             None => !released.is_empty(),

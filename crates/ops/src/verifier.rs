@@ -92,6 +92,35 @@ impl Outcome {
             || self.token.as_ref().is_some_and(|token| token.is_ahead_of(network))
     }
 
+    /// Checks that it has a `replaced` if `op` is a change of suppliers which it commits, and that any is the finish of that very change.
+    /// The two certificates must each have been verified.
+    pub fn check_finish(&self, op: Option<&Operation>, network: &Network) -> Result<(), VerifyError> {
+        let is_due = |book: &Book| book.changes_suppliers() && self.reason.is_none();
+        let Some(finish) = &self.replaced else {
+            let is_lacking = matches!(op, Some(Operation::Book(book)) if is_due(book));
+            return if is_lacking { Err(VerifyError::Outcome("it lacks the old booking's outcome")) } else { Ok(()) };
+        };
+        let (own, other) = self.certificate.as_ref().zip(finish.certificate.as_ref()).ok_or(VerifyError::Missing)?;
+        let answers = |op: &Operation| {
+            let Operation::Book(book) = op else { return false };
+            let is_of = |TripChange { old, booking, .. }| {
+                wire::Body::Finish(FinishBody { booking, is_booked: true }).digest(&mut Vec::new()) == other.operation
+                    && finish.partition.as_deref() == Some(&network.partition_name(old))
+            };
+            is_due(book) && book.change(network, own.salt).is_ok_and(is_of)
+        };
+        let key = self.key.as_deref().and_then(Key::new).map(|key| FinishBody::key(&key, true).to_string());
+        let belongs = (self.reason.is_none() && (own.op, other.op) == (Some(OpKind::Book), Some(OpKind::Finish)))
+            && (&own.author, &key) == (&other.author, &finish.key)
+            && op.is_none_or(answers);
+        if belongs { Ok(()) } else { Err(VerifyError::Outcome("the old booking's outcome is of another change")) }
+    }
+
+    /// Itself, and the outcome in `replaced`.
+    pub fn parts(&self) -> impl Iterator<Item = &Outcome> {
+        [self].into_iter().chain(self.replaced.as_deref())
+    }
+
     /// Parses an outcome that is to be verified as it stands, so that it may have no field that would be ignored.
     pub fn parse_exact(json: &str) -> Result<Outcome, serde_json::Error> {
         // A map would hide a repeated field, so the text is parsed twice.
@@ -99,6 +128,9 @@ impl Outcome {
         let fields: serde_json::Map<_, _> = serde_json::from_str(json)?;
         let known = serde_json::to_value(&outcome)?;
         let is_empty = |value: &serde_json::Value| value.is_null() || value.as_array().is_some_and(Vec::is_empty);
+        if let Some(finish) = fields.get("replaced").filter(|finish| !finish.is_null()) {
+            Outcome::parse_exact(&finish.to_string())?;
+        }
         match fields.iter().find(|(name, value)| known.get(name).is_none() && !is_empty(value)) {
             Some((name, _)) => {
                 Err(serde::de::Error::custom(format_args!("the certificate does not cover the field {name:?}")))
@@ -183,9 +215,14 @@ impl ProvenBlock {
             let operator = leaf.author.operator().map(|ledger| network.ledger(ledger).name.as_str());
             let same =
                 |command: wire::Command| command.key == leaf.key && command.body.digest(&mut bytes) == leaf.operation;
-            op.partition(network) == Ok(self.partition.with_serial(0))
-                && op.operator() == operator
-                && op.compile(network, certificate.salt).is_ok_and(same)
+            let (partition, command) = match op {
+                // A change ends there if the old booking doesn't allow it.
+                Operation::Book(book) if certificate.op == Some(OpKind::Intent) && outcome.reason.is_some() => {
+                    book.change(network, certificate.salt).ok().map(|change| (change.old, change.intent)).unzip()
+                }
+                _ => (op.partition(network).ok(), op.compile(network, certificate.salt).ok()),
+            };
+            partition == Some(self.partition.with_serial(0)) && op.operator() == operator && command.is_some_and(same)
         };
         if op.is_none_or(answers) { Ok(()) } else { Err(VerifyError::Operation) }
     }
@@ -296,6 +333,8 @@ fn is_plain_write(outcome: &Outcome) -> bool {
         outcome,
         Outcome {
             error: None,
+            // Another block proves this; see [`Outcome::check_finish`].
+            replaced: None,
             free: None,
             booked: None,
             pending: None,

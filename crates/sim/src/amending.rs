@@ -20,7 +20,7 @@ pub fn owner_of(leaf: &Leaf) -> Option<LedgerId> {
 pub fn as_replacement(AmendLeg { booking, leg, to, .. }: &AmendLeg) -> Book {
     let kept = (0..*leg).map(|number| Leg { keep: Some(number), ..Leg::default() });
     let new = to.iter().map(|to| Leg { pools: to.pools.clone(), count: to.count, ..Leg::default() });
-    Book { replaces: Some(booking.clone()), legs: kept.chain(new).collect(), ..Book::default() }
+    Book { replaces: Some(booking.into()), legs: kept.chain(new).collect(), ..Book::default() }
 }
 
 impl World {

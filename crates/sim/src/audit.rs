@@ -120,13 +120,13 @@ impl World {
         let time_ms = |blocks: &[&Known]| blocks.first().map_or(0, |known| known.block.header.draft.time_ms);
         let operation = |leaf: &Leaf| self.clients.operation(&leaf.key.to_string());
         let original_of = |key: &str| match self.clients.operation(key) {
-            Some(Operation::Book(book)) => book.replaces.clone(),
+            Some(Operation::Book(book)) => book.original().cloned(),
             _ => None,
         };
         let ends = |leaf: &Leaf| match (operation(leaf)?, leaf.verdict.effect) {
             (Operation::Cancel(cancel), Some(Effect::Released)) => Some(cancel.booking.clone()),
             (Operation::Confirm(confirm), Some(Effect::Confirmed)) => original_of(&confirm.booking),
-            (Operation::Book(book), _) if book.hold_ms.is_none() => book.replaces.clone(),
+            (Operation::Book(book), _) if book.hold_ms.is_none() => book.original().cloned(),
             (Operation::Amend(amend), _) => Some(amend.booking.clone()),
             (Operation::Revoke(revoke), _) => revoke.booking.clone(),
             _ => None,
@@ -244,7 +244,7 @@ impl World {
             let tip = self.chains.blocks.get(&self.chains.tip(hold.partition, ledger));
             let settled = tip.map_or(0, |tip| tip.block.header.draft.settled);
             let replaces_it = |(_, order): &(&String, &Order)| match &order.operation {
-                Operation::Book(book) => book.replaces.as_ref() == Some(key),
+                Operation::Book(book) => book.original() == Some(key),
                 _ => false,
             };
             // A held replacement ends with its original.

@@ -342,7 +342,7 @@ impl World {
         let mut keys = BTreeSet::from_iter(known.revoked());
         for leaf in known.leaves.iter().filter(|leaf| leaf.verdict.reason.is_none()) {
             keys.extend(match self.clients.operation(&leaf.key.to_string()) {
-                Some(Operation::Book(book)) => book.replaces.clone(),
+                Some(Operation::Book(book)) => book.original().cloned(),
                 Some(Operation::Cancel(amend) | Operation::Confirm(amend)) => Some(amend.booking.clone()),
                 Some(Operation::Amend(amend)) => Some(amend.booking.clone()),
                 Some(Operation::Extend(extend)) => Some(extend.booking.clone()),
@@ -453,7 +453,7 @@ impl World {
             for (key, booking) in self.books.bookings.iter().filter(own) {
                 let units = booking.units.iter().filter(|unit| unit.0 == ledger);
                 let replaced = |old| old == key || Some(old) == booking.original.as_ref();
-                if book.hold_ms.is_none() && book.replaces.as_ref().is_some_and(replaced) {
+                if book.hold_ms.is_none() && book.original().is_some_and(replaced) {
                     given_back.extend(units.clone());
                     surely_given_back.extend(units.filter(|unit| counts(unit)));
                 } else {
@@ -462,7 +462,7 @@ impl World {
                 }
             }
             // A held replacement adds only what its original lacks. A refusal doesn't say what that would have been.
-            let original = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old));
+            let original = book.original().and_then(|old| self.books.bookings.get(old));
             let shared = |unit: &&Unit| unit.0 == ledger && original.is_some_and(|old| old.units.contains(unit));
             let kept = units_of(leaf, ledger).iter().filter(shared).count();
             let added = if book.hold_ms.is_some() { wanted - kept } else { wanted };
@@ -557,12 +557,12 @@ impl World {
             self.clients.intents.contains(&(key.clone(), is_given_up)),
             "{key} was given up: {is_given_up}, unasked"
         );
-        let meets_open_change = book.replaces.as_ref().is_some_and(is_open);
+        let meets_open_change = book.original().is_some_and(is_open);
         if let Some(reason) = leaf.verdict.reason {
             ensure!(reason != Reason::ReplacementOpen || meets_open_change, "{key} met no open replacement");
             let denied =
                 matches!(reason, Reason::Expired | Reason::Replaced | Reason::Revoked | Reason::UnknownBooking);
-            let live = book.replaces.as_ref().is_some_and(|old| self.is_surely_live(old, leaf, draft));
+            let live = book.original().is_some_and(|old| self.is_surely_live(old, leaf, draft));
             ensure!(!(denied && live), "{key} was refused as {reason:?}, and what it replaces is live");
             self.check_lack(book, leaf, draft)?;
             return Ok(is_given_up.then_some(Path::GivenUp));
@@ -570,18 +570,18 @@ impl World {
         let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
         ensure!(units.len() == wanted as usize + kept.len(), "P2: {key} wanted {wanted} units, and got {units:?}");
         // The workload's deadlines for cancelling are all past, so only a hold can cut its replacement short.
-        let inherited_ms = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old)?.expires_ms);
+        let inherited_ms = book.original().and_then(|old| self.books.bookings.get(old)?.expires_ms);
         let inherited_ms = inherited_ms.unwrap_or(u64::MAX);
         let expires_ms = book.hold_ms.map(|hold| inherited_ms.min(draft.time_ms + hold));
         ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
         ensure!(!meets_open_change, "{key} replaced a booking that is part of an open replacement");
-        let old = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old));
+        let old = book.original().and_then(|old| self.books.bookings.get(old));
         let is_bound = |unit: &&Unit| {
             if kept.contains(unit) { old.is_some_and(|old| old.binds(unit)) } else { POOLS[unit.1] == RULED }
         };
         let bound = units.iter().filter(is_bound).map(|unit| unit.0).collect();
-        let original = book.replaces.clone().filter(|_| expires_ms.is_some());
-        if let Some(old) = &book.replaces {
+        let original = book.original().cloned().filter(|_| expires_ms.is_some());
+        if let Some(old) = book.original() {
             ensure!(self.books.live(old, &leaf.author).is_some(), "{key} replaced {old}, which held nothing of its");
             if original.is_none() {
                 self.books.end(old);

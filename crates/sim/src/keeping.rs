@@ -19,10 +19,10 @@ impl World {
     /// Has some bookings ask to be revoked by leg, and some replacements keep legs, whole or in part.
     pub fn vary_legs(&mut self, book: &mut Book, partition: PartitionId) {
         book.on_revoke = self.dice.percent(50).then_some(OnRevoke::Leg);
-        let Some(old) = book.replaces.as_ref().filter(|_| self.dice.percent(60)) else { return };
+        let Some(old) = book.original().cloned().filter(|_| self.dice.percent(60)) else { return };
         for ((leg, number), &ledger) in book.legs.iter_mut().zip(0..).zip(self.network.ledgers_of(partition)) {
             if self.dice.percent(70) {
-                let own = self.books.bookings.get(old).into_iter().flat_map(|old| &old.units);
+                let own = self.books.bookings.get(&old).into_iter().flat_map(|old| &old.units);
                 let one = self.dice.any(own.filter(|unit| unit.0 == ledger).map(|unit| unit.2).chain([0]));
                 let units = one.filter(|_| self.dice.percent(30)).map(|one| vec![one]);
                 *leg = Leg { ledger: leg.ledger.clone(), keep: Some(number), units, ..Leg::default() };
@@ -34,7 +34,7 @@ impl World {
     pub fn kept_by(&self, leaf: &Leaf, draft: &Draft) -> Result<Kept, Reason> {
         let mut kept = Kept::default();
         let Some(Operation::Book(book)) = self.clients.operation(&leaf.key.to_string()) else { return Ok(kept) };
-        let Some(old) = book.replaces.as_ref().and_then(|old| self.books.live(old, &leaf.author)) else {
+        let Some(old) = book.original().and_then(|old| self.books.live(old, &leaf.author)) else {
             return Ok(kept);
         };
         // A refusal for a kept leg says nothing of those after it.
@@ -59,7 +59,7 @@ impl World {
         let live = |key: &String| self.books.live(key, &leaf.author);
         match self.clients.operation(&leaf.key.to_string()) {
             Some(Operation::Book(Book { replaces: Some(old), hold_ms: None, .. }))
-                if live(old).is_some_and(|old| old.expires_ms.is_some()) =>
+                if live(old.key()).is_some_and(|old| old.expires_ms.is_some()) =>
             {
                 kept.units.clone()
             }
@@ -81,7 +81,7 @@ impl World {
         }
         let kept = expected.map_err(|reason| format!("{key} wasn't refused as {reason:?}"))?;
         ensure!(kept.iter().all(|unit| units.contains(unit)), "P2: {key} was to keep {kept:?}, and got {units:?}");
-        if let Some(old) = book.replaces.as_ref().filter(|_| !kept.is_empty()) {
+        if let Some(old) = book.original().filter(|_| !kept.is_empty()) {
             self.coverage.reach(Path::LegsKept);
             self.sweeps.iter_mut().for_each(|sweep| sweep.follow(old, &kept, key));
         }
@@ -89,7 +89,7 @@ impl World {
     }
 
     fn check_not_kept(&self, book: &Book, reason: Reason, expected: Result<Vec<Unit>, Reason>) -> Verdict {
-        let old = book.replaces.as_ref().and_then(|old| self.books.bookings.get(old));
+        let old = book.original().and_then(|old| self.books.bookings.get(old));
         let is_fair = match reason {
             Reason::UnknownLeg | Reason::NotInLeg => expected == Err(reason),
             Reason::CancelUntilMs => old

@@ -128,7 +128,7 @@ impl World {
             }
             (42..52, Some((old, owner))) => {
                 let hold_ms = self.dice.percent(50).then(|| self.dice.within(1..4_000));
-                (Operation::Book(Book { replaces: Some(old), hold_ms, ..self.bundle(partition) }), owner)
+                (Operation::Book(Book { replaces: Some(old.into()), hold_ms, ..self.bundle(partition) }), owner)
             }
             _ => {
                 let hold_ms = self.dice.percent(35).then(|| self.dice.within(1..4_000));

@@ -6,6 +6,7 @@
 
 mod amendments;
 mod budgets;
+mod changes;
 mod charters;
 mod older;
 mod outages;

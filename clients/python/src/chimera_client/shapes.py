@@ -85,6 +85,17 @@ class Author(TypedDict):
     """The operator of the ledger at this position in the genesis."""
 
 
+class BookingIn(TypedDict):
+    """
+    A booking, and the partition that it is in.
+    """
+
+    booking: str
+    """The booking's key."""
+
+    partition: str
+
+
 BookingState: TypeAlias = Literal[
     "booked",
     "cancelled",
@@ -125,6 +136,9 @@ Effect: TypeAlias = Literal[
     "already_revoked",
     "extended",
     "unchanged",
+    "intended",
+    "changed",
+    "abandoned",
 ]
 
 
@@ -167,6 +181,9 @@ class Hold(TypedDict):
 
     pool: str
     units: list[int]
+
+
+IntentState: TypeAlias = Literal["open", "confirmed", "cancelled", "expired"]
 
 
 Json: TypeAlias = Any
@@ -311,6 +328,8 @@ OpKind: TypeAlias = Literal[
     "statement",
     "pull",
     "operator_pull",
+    "intent",
+    "finish",
 ]
 
 
@@ -392,7 +411,11 @@ Reason: TypeAlias = Literal[
     "offer_keys",
     "offer_expired",
     "stop_sell",
+    "change_expired",
 ]
+
+
+Replaces: TypeAlias = str | BookingIn
 
 
 class Retire(TypedDict):
@@ -710,52 +733,6 @@ class Certificate(TypedDict):
     sent: NotRequired[list[Sent]]
 
 
-class Change(TypedDict):
-    """
-    One item of a feed: a booking entered `state`, and took, kept or released `holds`.
-    """
-
-    account: str
-    amended: NotRequired[Amendment]
-    booking: str
-    extended_to_ms: NotRequired[int]
-    """After an extension: the hold's new `expires_ms`. Nothing else has changed."""
-
-    height: int
-    holds: list[Hold]
-    legs: NotRequired[list[LegNote]]
-    """Those of the legs in this change that have a note."""
-
-    partition: NotRequired[str]
-    """Only in a feed of all partitions."""
-
-    reason: NotRequired[str]
-    """That of the revocation or the amendment."""
-
-    released: NotRequired[list[Hold]]
-    """
-    After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
-    has all that the booking has now.
-    """
-
-    replaced_by: NotRequired[str]
-    """The key of the booking that has replaced it."""
-
-    replaces: NotRequired[str]
-    """
-    From the making of a held replacement to its confirmation or end: the key of the booking that it is to replace.
-    Units that both have were sold once, and come free only when both have ended.
-    """
-
-    revoked_by: NotRequired[str]
-    """The ledger whose operator has revoked it or those legs."""
-
-    state: BookingState
-    terms: NotRequired[str]
-    time_ms: NotRequired[int]
-    """That of its block, unless 0.1.0 made that."""
-
-
 class Close(TypedDict):
     assurance: NotRequired[Assurance]
     key: str
@@ -771,6 +748,18 @@ class Close(TypedDict):
 
 
 Error: TypeAlias = OpError
+
+
+class IntentNote(TypedDict):
+    """
+    A change of suppliers, as the feed of the old booking shows it.
+    """
+
+    expires_ms: int
+    key: str
+    """That of the change, and so of the booking with the new legs."""
+
+    state: IntentState
 
 
 class LegOption(TypedDict):
@@ -890,6 +879,53 @@ class SetValidators(TypedDict):
 After: TypeAlias = Token | Certificate
 
 
+class Change(TypedDict):
+    """
+    One item of a feed: a booking entered `state`, and took, kept or released `holds`.
+    """
+
+    account: str
+    amended: NotRequired[Amendment]
+    booking: str
+    extended_to_ms: NotRequired[int]
+    """After an extension: the hold's new `expires_ms`. Nothing else has changed."""
+
+    height: int
+    holds: list[Hold]
+    intent: NotRequired[IntentNote]
+    legs: NotRequired[list[LegNote]]
+    """Those of the legs in this change that have a note."""
+
+    partition: NotRequired[str]
+    """Only in a feed of all partitions."""
+
+    reason: NotRequired[str]
+    """That of the revocation or the amendment."""
+
+    released: NotRequired[list[Hold]]
+    """
+    After a cancel, a revocation or an amendment of some legs: what those gave up. The state is unchanged, and `holds`
+    has all that the booking has now.
+    """
+
+    replaced_by: NotRequired[str]
+    """The key of the booking that has replaced it."""
+
+    replaces: NotRequired[str]
+    """
+    From the making of a held replacement to its confirmation or end: the key of the booking that it is to replace.
+    Units that both have were sold once, and come free only when both have ended.
+    """
+
+    revoked_by: NotRequired[str]
+    """The ledger whose operator has revoked it or those legs."""
+
+    state: BookingState
+    terms: NotRequired[str]
+    time_ms: NotRequired[int]
+    """That of its block, unless 0.1.0 made that."""
+
+
 class Check(TypedDict):
     """
     Judges each option by itself, as `book` would, and takes nothing.
@@ -958,6 +994,12 @@ class Feed(TypedDict):
 class Leg(TypedDict):
     """
     Either `pools` with `count` or `units`, or `any_of`, or `keep`.
+    """
+
+    add: NotRequired[list[str]]
+    """
+    With `keep`: more pools for the leg, such as another night. It takes as many units of each as it has of its last pool, or
+    with `same_units` the same ones.
     """
 
     any_of: NotRequired[list[LegOption]]
@@ -1065,6 +1107,7 @@ class Outcome(TypedDict):
     """In an answer that rests on there being no record: records made up to this time may have been pruned."""
 
     reason: NotRequired[Reason]
+    replaced: NotRequired["Outcome"]
     rules: NotRequired[PoolRules]
     statement: NotRequired[Turnover]
     status: Status
@@ -1205,9 +1248,7 @@ class Book(TypedDict):
     legs: list[Leg]
     on_revoke: NotRequired[OnRevoke]
     op: Literal["book"]
-    replaces: NotRequired[str]
-    """The key of a booking in the same partition, which ends if and only if this one succeeds."""
-
+    replaces: NotRequired[Replaces]
     terms: NotRequired[str]
     """32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed."""
 

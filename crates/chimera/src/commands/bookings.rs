@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::{
-    Amend, Attest, Book, Effect, ExtendHold, Leg, OnRevoke, Operation, ReadBooking, Reason, Request, Status, Units,
+    Amend, Attest, Book, BookingIn, Effect, ExtendHold, Leg, OnRevoke, Operation, ReadBooking, Reason, Replaces,
+    Request, Status, Units,
 };
 use chimera_types::Hash;
 
 use super::ending::of_repeat;
 use super::output::{EXIT_PENDING, EXIT_REFUSED, printable, show};
 use super::target::{Accept, Connection, Key, Target};
-use super::whereabouts::{home_of, stands_elsewhere};
+use super::whereabouts::{home_of, home_of_original, stands_elsewhere};
 use crate::files;
 
 /// A cancel whose booking had already ended has done its job, and looks only this long for another with the same key.
@@ -23,7 +24,7 @@ const NAMESAKE_WAIT_MAX: Duration = Duration::from_secs(6);
 pub struct BookArgs {
     /// LEDGER:POOL for one unit, LEDGER=COUNT:POOL for more, or LEDGER@UNITS:POOL for named ones, as in hotel@3-4:POOL.
     /// LEDGER=keepN carries over leg N of the booking that this replaces, or only some of it, as in rail=keep0@40 or
-    /// hotel=keep1:POOL. Neighbours that differ only in the pool make one leg
+    /// hotel=keep1:POOL. LEDGER=keepN+:POOL adds a pool to it, such as a night. Neighbours that differ only in the pool make one leg
     #[arg(required = true, value_name = "LEG", value_parser = parse_leg)]
     legs: Vec<Leg>,
     #[arg(long)]
@@ -31,9 +32,13 @@ pub struct BookArgs {
     /// Releases the units after this long, unless the booking is confirmed
     #[arg(long, value_name = "MS")]
     hold_ms: Option<u64>,
-    /// The key of a booking that ends if and only if this one succeeds
+    /// The key of a booking that ends if and only if this one succeeds. With a leg on a ledger that its partition lacks, it only
+    /// loses the legs that aren't kept, and this one has only the new legs
     #[arg(long, value_name = "BOOKING")]
     replaces: Option<String>,
+    /// The partition of that booking, such as air+hotel [default: the one that has its key]
+    #[arg(long, requires = "replaces")]
+    partition: Option<String>,
     /// 32 bytes in hexadecimal to bind into the certificate, such as the hash of a quoted price
     #[arg(long, value_name = "HEX")]
     terms: Option<Hash>,
@@ -65,10 +70,12 @@ pub fn parse_leg(text: &str) -> Result<Leg> {
     let (pools, units) = (Vec::from_iter(pool.map(String::from)), units.map(|units| units.iter().collect()));
     let leg = Leg { ledger: ledger.to_lowercase(), pools, units, ..Leg::default() };
     if let Some(number) = amount.and_then(|amount| amount.strip_prefix("keep")) {
-        return Ok(Leg {
-            keep: Some(number.parse().context("write the leg's number after keep, as in hotel=keep1")?),
-            ..leg
-        });
+        let keep =
+            number.trim_end_matches('+').parse().context("write the leg's number after keep, as in hotel=keep1")?;
+        ensure!(!number.ends_with('+') || pool.is_some(), "write the pool to add, as in hotel=keep1+:POOL");
+        let (pools, add) =
+            if number.ends_with('+') { (Vec::new(), leg.pools.clone()) } else { (leg.pools.clone(), Vec::new()) };
+        return Ok(Leg { keep: Some(keep), pools, add, ..leg });
     }
     ensure!(pool.is_some(), "write LEDGER:POOL");
     ensure!(amount.is_none() || leg.units.is_none(), "give either a count or units");
@@ -86,13 +93,15 @@ pub fn merge(legs: impl IntoIterator<Item = Leg>, same_units: bool) -> Vec<Leg> 
     for leg in legs {
         let continues = |last: &&mut Leg| {
             (&last.ledger, last.keep, last.count, &last.units) == (&leg.ledger, leg.keep, leg.count, &leg.units)
-                && leg.pools.first().is_some_and(|pool| !(last.pools.is_empty() || last.pools.contains(pool)))
+                && (!leg.add.is_empty()
+                    || leg.pools.first().is_some_and(|pool| !(last.pools.is_empty() || last.pools.contains(pool))))
         };
         match merged.last_mut().filter(continues) {
-            Some(last) => last.pools.extend(leg.pools),
-            None => merged.push(Leg { same_units: same_units && leg.keep.is_none(), ..leg }),
+            Some(last) => _ = (last.pools.extend(leg.pools), last.add.extend(leg.add)),
+            None => merged.push(leg),
         }
     }
+    merged.iter_mut().for_each(|leg| leg.same_units = same_units && (leg.keep.is_none() || !leg.add.is_empty()));
     merged
 }
 
@@ -102,6 +111,7 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         traveler,
         hold_ms,
         replaces,
+        partition,
         terms,
         offers,
         on_revoke,
@@ -118,8 +128,16 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
         leg.with_context(|| format!("there is no leg {number}; they count from 0"))?.offer =
             Some(files::read_json(file.as_ref())?);
     }
-    let book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, on_revoke, give_up };
+    let replaces = replaces.map(Replaces::Key);
+    let mut book = Book { key: key.or_random()?, traveler, legs: merged, hold_ms, replaces, terms, on_revoke, give_up };
     let connection = key.connect(&target).await?.accepting(accept);
+    if let Some(booking) = book.original().cloned() {
+        let home = match partition {
+            Some(name) => Some(connection.partition(&name)?),
+            None => home_of_original(&connection, &book, &booking).await?,
+        };
+        book.replaces = home.map(|partition| Replaces::In(BookingIn { partition, booking })).or(book.replaces);
+    }
     key.announce(&book.key);
     let outcome = connection.send(Operation::Book(book)).await?;
     let code = show(&outcome, target.json)?;
@@ -130,6 +148,10 @@ pub async fn book(args: BookArgs) -> Result<ExitCode> {
             eprintln!(
                 "It was not given up, since it had been made. `chimera cancel` with --partition {partition} ends it."
             );
+            EXIT_REFUSED.into()
+        }
+        _ if outcome.replaced.is_some_and(|old| old.status == Status::Refused) => {
+            eprintln!("The new legs are booked, and the old ones still stand. Cancel those that aren't wanted.");
             EXIT_REFUSED.into()
         }
         _ => code,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Amendment, Change, Consistency, Feed, Lot, Movement, Operation};
+use chimera_ops::{Amendment, Change, Consistency, Feed, IntentNote, IntentState, Lot, Movement, Operation};
 
 use super::catalog::following;
 use super::ending::TurnedAway;
@@ -97,6 +97,7 @@ fn describe_change(
         revoked_by,
         amended,
         extended_to_ms,
+        intent,
         reason,
         ..
     }: &Change,
@@ -111,6 +112,15 @@ fn describe_change(
             let how: String = mark.chain(waive.then(|| ", with no deadline".into())).collect();
             let reason = printable(reason.as_deref().unwrap_or_default());
             (format!("has had leg {leg} amended by {}{how}: {reason}. It now has these", printable(ledger)), holds)
+        }
+        _ if let Some(IntentNote { key, state, .. }) = intent => {
+            let deed = match state {
+                IntentState::Open => "has begun the change",
+                IntentState::Confirmed => "has finished the change",
+                IntentState::Cancelled => "has dropped the change",
+                IntentState::Expired => "has run out of time for the change",
+            };
+            (format!("{deed} {}. It now has these", printable(key)), holds)
         }
         _ if let Some(until_ms) = extended_to_ms => (format!("is now held until {}", time(*until_ms)), holds),
         _ if !released.is_empty() => ("has released these".into(), released),

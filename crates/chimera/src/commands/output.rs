@@ -90,6 +90,15 @@ pub fn describe(outcome: &Outcome) -> String {
             printable(account)
         )
     }));
+    if let Some(old) = &outcome.replaced {
+        let deed = match old.reason {
+            Some(_) => "has released nothing, since the change had expired there",
+            None if old.holds.is_empty() => "had nothing to release",
+            None => "has released these",
+        };
+        lines.push(format!("The old booking, in {}, {deed}", printable(old.partition.as_deref().unwrap_or(""))));
+        lines.extend(old.holds.iter().map(hold_line));
+    }
     let namesakes = outcome.bookings.iter().flatten().skip(1).filter(|_| outcome.booking.is_some());
     lines.extend(
         namesakes.map(|one| {

@@ -248,7 +248,7 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier, may
     ];
     lines.extend(is_dropped.then(|| "A recovery has dropped that block, and has restored the booking.".into()));
     let mut retired = Vec::new();
-    for set in verifier.retired(certificate) {
+    for set in outcome.parts().flat_map(|part| &part.certificate).flat_map(|own| verifier.retired(own)) {
         let (ledger, epoch) = (&network.ledger(set.ledger).name, set.epoch);
         retired.push(json!({ "ledger": ledger, "epoch": epoch }));
         lines.push(format!(
@@ -259,7 +259,8 @@ fn check_outcome(outcome: &Outcome, expected: Expected, verifier: &Verifier, may
     let json = json!({
         "valid": true, "author": { role: author }, "op": kind, "time_ms": time_ms, "assurance": assurance, "retired": retired,
     });
-    let booking = (role == "account" && !outcome.holds.is_empty() && kind != Some("attest")).then(|| outcome.clone());
+    let booking = (role == "account" && !outcome.holds.is_empty() && !matches!(kind, Some("attest" | "finish")))
+        .then(|| outcome.clone());
     Ok(Verified { text: lines.join("\n"), json, booking, is_dropped })
 }
 

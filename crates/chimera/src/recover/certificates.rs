@@ -67,18 +67,20 @@ impl Collector<'_> {
         }
     }
 
-    fn walk(&mut self, value: Value) {
+    fn walk(&mut self, mut value: Value) {
         match value {
             _ if value["certificate"].get(MARK).is_some() => {
                 self.count += 1;
+                // A change of suppliers has an outcome in each of two partitions.
+                self.walk(value["replaced"].take());
                 self.take(value).unwrap_or_else(|problem| self.note(problem));
             }
             Value::Object(mut fields) if value["op"].is_string() => {
-                // An order's record may have the outcome beside the fields of its operation. Only `to` is one of those.
+                // An order's record may have the outcome beside the fields of its operation. Only these two are among those.
                 let beside = Vec::from_iter(
                     fields
                         .iter()
-                        .filter(|(name, field)| field.is_object() && *name != "to")
+                        .filter(|(name, field)| field.is_object() && !["to", "replaces"].contains(&name.as_str()))
                         .map(|(name, _)| name.clone()),
                 );
                 beside.iter().filter_map(|name| fields.remove(name)).for_each(|field| self.walk(field));

@@ -145,6 +145,41 @@ fn a_trip_lives_through_a_cancelled_train() {
 }
 
 #[test]
+fn a_trip_changes_its_suppliers_and_gains_a_night() {
+    let (net, next) = (Net::up(&[]), "Graz/Harborline/Double/2027-07-15");
+    net.write("flights.csv", "ledger,pool,units,partition\nair,SK88,0-1,air");
+    net.run("stock import flights.csv", &[]).ok();
+    net.run("book --key first", &[&format!("rail:{TRAIN}"), &format!("hotel:{ROOM}")]).ok();
+    let held = net.run("book --key held --hold-ms 9000 --replaces first hotel=keep1 air:SK88", &[]);
+    held.fails_with("hold_ms");
+    let change = "book --key flight --replaces first hotel=keep1 air:SK88";
+    let shown = net.run(change, &[]).ok().out;
+    assert!(shown.contains("in air at") && shown.contains("in hotel+rail, has released these\n  rail:"), "{shown}");
+    assert!(net.run("feed", &[]).ok().out.contains("has finished the change flight"));
+
+    let outcome = net.run(&format!("{change} --json"), &[]).ok().json();
+    let op = json!({"op": "book", "key": "flight", "replaces": {"partition": "hotel+rail", "booking": "first"},
+        "legs": [{"ledger": "hotel", "keep": 1}, {"ledger": "air", "pools": ["SK88"], "count": 1}]});
+    net.write("op.json", &op);
+    let verify = |change: fn(&mut Value)| {
+        let mut outcome = outcome.clone();
+        change(&mut outcome);
+        net.write("outcome.json", &outcome);
+        net.run("verify outcome.json --op op.json", &[])
+    };
+    verify(|_| ()).ok();
+    verify(|outcome| outcome["replaced"] = Value::Null).fails_with("lacks the old booking's outcome");
+    verify(|outcome| outcome["replaced"]["holds"] = json!([])).fails_with("no such leaf");
+    verify(|outcome| outcome["replaced"] = outcome.clone()).fails_with("another change");
+
+    let longer = net.run("book --json --key longer --replaces first", &[&format!("hotel=keep1+:{next}")]).ok().json();
+    assert_eq!(
+        [&longer["partition"], &longer["holds"][0]["pool"], &longer["holds"][1]["pool"]],
+        ["hotel+rail", ROOM, next]
+    );
+}
+
+#[test]
 fn one_command_moves_a_cancelled_trains_passengers() {
     let net = Net::up(&[]);
     net.write("relief.csv", "ledger,pool,units,partition,shared\nrail,early,0-1,hotel+rail,\nrail,late,0-2,rail,true");

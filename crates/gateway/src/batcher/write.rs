@@ -108,6 +108,27 @@ impl Pulling {
 }
 
 impl Write {
+    /// One of the account, which takes only full assurance and names no pools.
+    pub fn new(command: Command, wait_ms: u64, reply: Reply, permit: Permit) -> Write {
+        let (names, salt, operator, assurance, stamps, position, put_off, pulling, vetted) = Default::default();
+        let reply = Some(reply);
+        Write {
+            command,
+            names,
+            salt,
+            operator,
+            assurance,
+            wait_ms,
+            stamps,
+            position,
+            put_off,
+            pulling,
+            vetted,
+            reply,
+            permit,
+        }
+    }
+
     /// The ledger whose own business it is. A joint write has none.
     pub fn owner(&self) -> Option<LedgerId> {
         self.operator.filter(|_| !self.command.body.kind().is_joint())
@@ -272,27 +293,10 @@ mod tests {
     use chimera_admission::Gate;
 
     fn awaited(body: Body) -> Write {
-        let (names, salt, operator, assurance, wait_ms, stamps, position, put_off, pulling, vetted) =
-            Default::default();
         let command = Command { key: Key::new("key").unwrap(), body };
         let label = Label { line: 0, class: Class::Operator, received: Instant::now() };
-        let reply = Some(Reply { mailbox: Mailbox::new(&Arc::default()), label });
         let permit = Arc::new(Gate::with_room(1)).admit(Default::default(), 1, 1).unwrap();
-        Write {
-            command,
-            names,
-            salt,
-            operator,
-            assurance,
-            wait_ms,
-            stamps,
-            position,
-            put_off,
-            pulling,
-            vetted,
-            reply,
-            permit,
-        }
+        Write::new(command, 0, Reply { mailbox: Mailbox::new(&Arc::default()), label }, permit)
     }
 
     #[test]

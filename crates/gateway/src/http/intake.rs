@@ -17,11 +17,11 @@ use crate::batcher::Write;
 use crate::errors::{self, unauthorized};
 use crate::queries::{Query, Read};
 use crate::reply::{Answer, Class, Label, Mailbox, Outbox, Reply};
-use crate::router::{Job, Router};
+use crate::router::{Job, Router, WriteKind};
 use crate::shared::Shared;
 use crate::workflows::Workflow;
-use crate::{introduction, spanning};
-use chimera_admission::{BULKY_WORK_MIN, Client, Door, Gate, Glance, Rank};
+use crate::{changes, introduction, spanning};
+use chimera_admission::{Client, Door, Gate, Glance, Rank};
 
 /// What a write counts while its partition has yet to open. That makes room for 2,000.
 const UNOPENED_WORK: u64 = 250;
@@ -169,6 +169,14 @@ impl<'a> Intake<'a> {
             let advice = "must include this gateway's own key: add the new key, restart on it, and then drop the old";
             return Err(OpError::invalid("identities", advice));
         }
+        if matches!(op, Operation::Book(book) if book.changes_suppliers()) {
+            let Some(mut permit) = self.api.spanning.writes.admit(self.client, changes::WORK, json.len() as u64) else {
+                self.turn_away(reply, None, op.key());
+                return Ok(());
+            };
+            permit.key = op.key().map(|key| self.api.pending_keys.insert(None, key));
+            return changes::begin(request, self.router, (&self.api.spanning.reads, permit), reply);
+        }
         let is_new_booking = matches!(op, Operation::Book(book) if !book.give_up);
         let Ok(seat) = (if is_new_booking { self.shared.seats.take(partition) } else { Ok(None) }) else {
             self.turn_away(reply, operator, op.key());
@@ -187,10 +195,13 @@ impl<'a> Intake<'a> {
             }
             _ => {}
         }
-        let gate = self.gate(partition, operator, op);
+        let kind = WriteKind::of(op);
+        let gate = self.router.write_gate((network, partition), operator, kind);
         // Under overload most are refused, and hashing their names first would only add to it.
         if gate.as_ref().is_ok_and(|gate| gate.refuses(self.client)) {
-            if let Some(glance) = Glance::at(json).filter(|glance| glance.rank() == Rank::Booking && !is_bulky(op)) {
+            if let Some(glance) =
+                Glance::at(json).filter(|glance| glance.rank() == Rank::Booking && kind != WriteKind::BulkyBooking)
+            {
                 self.scratch.full.insert(glance.destination, gate?.clone());
             }
             self.turn_away(reply, operator, op.key());
@@ -198,17 +209,7 @@ impl<'a> Intake<'a> {
         }
         let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
         let command = op.compile(network, salt)?;
-        if !command.body.is_valid(network, partition, operator) {
-            return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
-        }
-        // One false offer would make its whole batch invalid.
-        let account = authority.account.as_deref().unwrap_or_default();
-        if !network.scheme().all_signed(&Vec::from_iter(command.offer_claims((network, partition), account))) {
-            return Err(OpError::invalid(
-                "legs",
-                "an offer isn't signed for this account, key, leg, option and hold_ms",
-            ));
-        }
+        authority.vet(&command, (network, partition), operator)?;
 
         let mut permit = gate?.enter(self.client, command.body.work(), json.len() as u64);
         permit.seat = seat;
@@ -218,23 +219,8 @@ impl<'a> Intake<'a> {
             .is_some_and(|key| self.api.pending_keys.is_in_flight(operator, key));
         let sibling = operator.and_then(|ledger| detour::sibling(network, ledger, partition, &command.body));
         permit.key = op.key().map(|key| self.api.pending_keys.insert(operator, key));
-        let (names, stamps, reply) = (PoolNames::of_compiled(op, &command.body), Default::default(), Some(reply));
-        let (position, put_off, pulling, vetted) = Default::default();
-        let write = Write {
-            command,
-            names,
-            salt,
-            operator,
-            assurance,
-            wait_ms,
-            stamps,
-            position,
-            put_off,
-            pulling,
-            vetted,
-            reply,
-            permit,
-        };
+        let names = PoolNames::of_compiled(op, &command.body);
+        let write = Write { names, salt, operator, assurance, ..Write::new(command, wait_ms, reply, permit) };
         match (op, operator) {
             (Operation::SetValidators(change), Some(ledger))
                 if !change.validators.is_empty() && (change.same_weights || !change.force) =>
@@ -285,38 +271,6 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
-    /// The gate that a write must pass, if the partition takes such writes now.
-    fn gate(
-        &self,
-        partition: PartitionId,
-        operator: Option<LedgerId>,
-        op: &Operation,
-    ) -> Result<&'a Arc<Gate>, OpError> {
-        if !self.router.route(partition).is_ready(None)
-            && let Some(pair) = self.shared.charters.mismatch(&self.network.ledgers_of(partition))
-        {
-            return Err(errors::rival_charter(pair.map(|ledger| &*self.network.ledger(ledger).name)));
-        }
-        if let Some(gates) = self.router.route(partition).gates_to_appeal().filter(|_| operator.is_none()) {
-            return Ok(&gates.writes);
-        }
-        // A side that has opened alone works apart until a bundle has opened the others.
-        if op.is_joint()
-            && self.router.route(partition).solo.load(Relaxed)
-            && !(operator.is_none() && self.shared.sides.is_beginning(partition, None))
-        {
-            self.router.hasten(partition);
-            return Err(errors::solo());
-        }
-        let gates = self.router.gates(partition, operator)?;
-        Ok(match op {
-            _ if is_bulky(op) => &gates.bulky_writes,
-            Operation::Book(book) if !book.give_up => &gates.writes,
-            _ if !op.is_joint() => &gates.writes,
-            _ => &gates.settlements,
-        })
-    }
-
     fn read(&mut self, request: Request, bytes: u64, reply: Reply) -> Result<(), OpError> {
         let partition = (!request.op.spans_partitions()).then(|| request.op.partition(&self.network)).transpose()?;
         let (side, items) = (self.ledger(request.op.side())?, request.op.items());
@@ -363,10 +317,6 @@ impl<'a> Intake<'a> {
             _ => Ok(()),
         }
     }
-}
-
-fn is_bulky(op: &Operation) -> bool {
-    matches!(op, Operation::Book(book) if book.work() > BULKY_WORK_MIN)
 }
 
 /// The key of an operation that is invalid in some other way.

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use chimera_ops::{Outcome, Reason, Tally, Token};
+use chimera_ops::{Outcome, Tally};
 use chimera_types::{Hash, Network};
 
 use super::api::Api;
 use crate::errors;
-use crate::reply::{Answer, Certified, Label, Letter, SharedProof};
+use crate::reply::{Answer, Label, Letter, SharedProof};
 
 /// A stream that shares proofs refers only to the last this many that it carried.
 const PROOFS_CARRIED_MAX: usize = 256;
@@ -42,7 +42,7 @@ impl Renderer {
             Answer::Overloaded(key) => return self.write_overloaded(label, key.as_deref(), json),
             Answer::Certified(certified) => {
                 self.api.metrics.time_stages(label, &certified, now);
-                (Renderer::outcome(&certified, network), Some(certified.proof))
+                (certified.outcome(network), Some(certified.proof))
             }
             Answer::Counts(counts, source) => {
                 let [free, booked, pending] = counts.map(|count| Some(Tally::Count(count)));
@@ -91,18 +91,6 @@ impl Renderer {
         json.push(b'\n');
         self.api.metrics.count(label.class, &OUTCOME, Default::default());
         OUTCOME.http_status()
-    }
-
-    /// The outcome, with all of its certificate but the proof.
-    fn outcome(certified: &Certified, network: &Network) -> Outcome {
-        let Certified { names, salt, assurance, receipts, entry, command, arrivals, passed_over, .. } = certified;
-        let receipt = receipts.receipt(*entry, *command).expect("the batcher saw that the entry had effect");
-        let mut outcome = receipt.outcome_with(network, names, *salt, *assurance, None);
-        outcome.token = outcome.token.take().map(|token| arrivals.iter().copied().fold(token, Token::and));
-        if outcome.reason.is_some_and(Reason::can_be_pulled_for) {
-            outcome.passed_over = passed_over.iter().map(|&source| network.partition_name(source).into()).collect();
-        }
-        outcome
     }
 
     fn must_carry(&mut self, block: Hash, proof: &Arc<SharedProof>) -> bool {

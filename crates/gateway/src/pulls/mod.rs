@@ -96,6 +96,14 @@ fn fail(write: Write, error: OpError, context: &mut Context) {
     write.fail(error).into_iter().for_each(|(reply, answer)| context.answer(reply, answer));
 }
 
+/// Only the old booking tells what the additions to its legs want.
+fn fit_additions(write: &mut Write, context: &Context) {
+    if write.command.body.bundle().is_some_and(|bundle| bundle.added != 0) {
+        let account = write.account(context);
+        write.command.body.bundle_mut().into_iter().for_each(|own| context.replica.app().fit_additions(&account, own));
+    }
+}
+
 fn advise(write: &mut Write, context: &Context) {
     if let Some(bundle) = write.command.body.bundle_mut() {
         bundle.advice = context.replica.app().advice_for(bundle).map(Into::into);
@@ -115,6 +123,7 @@ impl Pulls {
 
     /// Gives a new write back at once, unless it may be able to pull the units that it lacks, or must open its partition.
     pub fn screen(&mut self, mut write: Box<Write>, context: &mut Context) -> Option<Box<Write>> {
+        fit_additions(&mut write, context);
         if write.operator.is_none() && strangers::is_opening(context) {
             self.begin(write, Reason::SoldOut, context);
             return None;
@@ -179,6 +188,7 @@ impl Pulls {
         if !write.permit.step_aside() {
             return fail(*write, errors::overloaded(), context);
         }
+        fit_additions(&mut write, context);
         self.enqueue(PullTask::new(write, reason, context), context);
     }
 

@@ -8,6 +8,7 @@ mod reads;
 mod route;
 mod routes;
 mod synopsis;
+mod writes;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,6 +26,7 @@ pub use self::readiness::watch;
 pub use self::route::Route;
 use self::routes::Routes;
 pub use self::synopsis::{Blank, KeyTag, Sought, Synopsis};
+pub use self::writes::WriteKind;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
 use crate::shared::{Phase, Shared};

@@ -24,6 +24,7 @@ use self::recalls::Recalls;
 use self::report::Reporter;
 use self::roll::Roster;
 use crate::batcher::{Batcher, Write};
+use crate::changes::orphans::Lookout;
 use crate::pulls::Pulls;
 use crate::queries::Queries;
 use crate::reply::Outbox;
@@ -60,6 +61,7 @@ struct Parts {
     roster: Roster,
     sides: sides::Herald,
     indexer: indexer::Indexer,
+    orphans: Lookout,
     era: Height,
     /// Empty between calls.
     jobs: Vec<Job>,
@@ -195,6 +197,7 @@ impl Turn<'_> {
 
     fn work(&mut self) {
         self.parts.sides.publish(self.router, &self.context);
+        self.parts.orphans.turn(&self.context);
         let (Parts { batchers, pulls, queries, appellant, recalls, reporter, roster, indexer, era, .. }, context) =
             (&mut *self.parts, &mut self.context);
         let route = self.router.route(context.partition);
@@ -318,6 +321,7 @@ impl Hook for Service {
             roster.deadline_ms(),
             self.flags.deadline_ms(reporter.awaits_disk()),
             self.parts.indexer.deadline_ms(),
+            self.parts.orphans.deadline_ms(),
             self.overlooked.then_some(0),
         ];
         batchers.iter().map(Batcher::deadline_ms).chain(others).flatten().min().map(Duration::from_millis)

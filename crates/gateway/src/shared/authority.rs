@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use chimera_node::read_key;
-use chimera_ops::{Author, TravelerKey};
+use chimera_ops::wire::Command;
+use chimera_ops::{Author, OpError, TravelerKey};
 use chimera_types::{Hash, Identity, Ledger, LedgerId, Network, PartitionId, Secret};
 
 use crate::config::{GatewayConfig, ValidatorConfig};
@@ -37,6 +38,24 @@ impl Authority {
         let authority = Authority::default();
         authority.signers.0.push((Some(ledger), (Author::Operator(ledger), secret)));
         authority
+    }
+
+    /// Checks a command as validators will, since one that they reject makes its whole batch invalid.
+    pub fn vet(
+        &self,
+        command: &Command,
+        (network, partition): (&Network, PartitionId),
+        operator: Option<LedgerId>,
+    ) -> Result<(), OpError> {
+        if !command.body.is_valid(network, partition, operator) {
+            return Err(OpError::invalid("op", "is beyond what a ledger accepts in one operation"));
+        }
+        let claims = command.offer_claims((network, partition), self.account.as_deref().unwrap_or_default());
+        if !network.scheme().all_signed(&Vec::from_iter(claims)) {
+            let problem = "an offer isn't signed for this account, key, leg, option and hold_ms";
+            return Err(OpError::invalid("legs", problem));
+        }
+        Ok(())
     }
 
     pub fn is_gateway(&self) -> bool {

@@ -11,6 +11,7 @@ mod exclusions;
 mod health;
 mod hearings;
 mod introductions;
+mod orphans;
 mod own_ledgers;
 mod sides;
 mod signing;
@@ -39,6 +40,7 @@ use self::hearings::Hearings;
 pub use self::hearings::Origin;
 pub use self::introductions::INTRODUCTION_MAX;
 use self::introductions::Introductions;
+use self::orphans::Orphans;
 use self::own_ledgers::OwnLedgers;
 use self::sides::Sides;
 pub use self::sides::{Base, Known};
@@ -56,6 +58,7 @@ pub struct Shared {
     pub clocks: Clocks,
     pub destinations: Destinations,
     pub own_ledgers: OwnLedgers,
+    pub orphans: Orphans,
     pub drain: Arc<Drain>,
     pub exclusions: Exclusions,
     pub sides: Sides,
@@ -80,6 +83,7 @@ impl Shared {
             clocks: Clocks::default(),
             destinations: Destinations::default(),
             own_ledgers: OwnLedgers::default(),
+            orphans: Orphans::default(),
             drain,
             sides: Sides::default(),
             seats: Seats::default(),

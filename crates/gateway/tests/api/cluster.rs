@@ -234,8 +234,12 @@ impl Cluster {
         let transient = outcome.error.as_ref().is_some_and(|error| error.code.is_transient());
         assert_eq!(response.headers().contains_key("retry-after"), transient);
         if outcome.is_final() {
-            let sets = self.sets(name, outcome.partition.as_deref().unwrap());
-            chimera_ops::verify(&outcome, &Request::from_value(op).unwrap(), &sets).unwrap();
+            let (request, sets) = (Request::from_value(op).unwrap(), |part: &Outcome| {
+                self.sets(name, part.partition.as_deref().unwrap())
+            });
+            chimera_ops::verify(&Outcome { replaced: None, ..outcome.clone() }, &request, &sets(&outcome)).unwrap();
+            outcome.replaced.iter().for_each(|finish| chimera_ops::verify(finish, None, &sets(finish)).unwrap());
+            outcome.check_finish(Some(&request.op), &self.network).unwrap();
         }
         outcome
     }

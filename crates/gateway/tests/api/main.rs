@@ -3,6 +3,7 @@
 mod access;
 mod admissions;
 mod capped_pulls;
+mod changes;
 mod cluster;
 mod floods;
 mod hearsay;

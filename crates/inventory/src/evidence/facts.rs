@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, PoolDigest};
-use chimera_ops::{Author, BookingState, Held, Leaf, OpKind, Reason, Units};
+use chimera_ops::{Author, BookingState, Effect, Held, Leaf, OpKind, Reason, Units};
 use chimera_types::{Height, LedgerId};
 
 use crate::evidence::attested::{Attested, Moment, UNSEEN_AMENDMENT, Unassigned};
@@ -18,6 +18,7 @@ use crate::policy::restoring::{ATTESTED_OPERATION, End, Fate, Kind, Made};
 use crate::policy::revoked::Orders;
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Revocation, Role};
+use crate::records::intent::Intent;
 use crate::records::live::legs_of;
 use crate::records::receipts::abridged;
 
@@ -442,7 +443,7 @@ impl Facts {
         };
         let is_booking = match notes.map(|notes| notes.op) {
             Some(OpKind::Book) => true,
-            Some(OpKind::Cancel | OpKind::Confirm | OpKind::Extend) => false,
+            Some(OpKind::Cancel | OpKind::Confirm | OpKind::Extend | OpKind::Intent | OpKind::Finish) => false,
             None if !holds.is_empty() || verdict.effect.is_some() => verdict.effect.is_none(),
             _ => return,
         };
@@ -475,7 +476,7 @@ impl Facts {
             Role::Booking | Role::Amendment(_) => {
                 let Answer { operation, index, verdict, holds, time_ms, trailer, .. } = *Answer::read(rest).ok()?;
                 // An attestation has changed nothing, and a story has no place for its holds.
-                if head.role != Role::Booking && !holds.is_empty() {
+                if head.role != Role::Booking && !holds.is_empty() && verdict.effect != Some(Effect::Changed) {
                     return Some(());
                 }
                 // A ledger isn't told the reason for a refusal.
@@ -543,7 +544,12 @@ impl Facts {
                 history.is_preempted = true;
                 history.is_preempted_in_sequel |= is_in_sequel;
             }
-            Role::Business | Role::Release(_) => {}
+            // Its digest can't be guessed, and the finish's can.
+            Role::Intent(_) => {
+                let key = Intent::read(0, &record)?.intention.key.to_string();
+                self.of((account.into(), key)).refers_to = Some(named.1)
+            }
+            Role::Business | Role::Release(_) | Role::Finish(..) => {}
         }
         Some(())
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_ops::codec::Var;
 use chimera_ops::limits::HOLD;
 use chimera_ops::wire::{Body, Bundle, Key, PoolDigest};
-use chimera_ops::{Author, BookingState, CancelLegsBody, Effect, ExtendBody, Held, Reason, Units, Verdict};
+use chimera_ops::{Author, BookingState, CancelLegsBody, Effect, ExtendBody, FinishBody, Held, Reason, Units, Verdict};
 use chimera_types::Height;
 
 use crate::evidence::attested::Moment;
@@ -21,9 +21,10 @@ use crate::records::receipts::abridged;
 use crate::state::book::Book;
 use crate::state::side::Side;
 
-/// What the answer to a cancellation, a confirmation or an extension shows of its booking.
-fn shown_by(body: &Body, verdict: &Verdict) -> Option<Change> {
+/// What the answer to a cancellation, a confirmation, an extension or a finish shows of its booking. It has holds of these `legs`.
+fn shown_by(body: &Body, verdict: &Verdict, legs: u8) -> Option<Change> {
     Some(match (verdict.effect, verdict.reason) {
+        (Some(Effect::Changed), _) if legs != 0 => Change::Released(legs, None),
         (Some(Effect::Confirmed | Effect::AlreadyConfirmed), _) => Change::Confirmed,
         (Some(Effect::Extended | Effect::Unchanged), _) => Change::Extended(verdict.expires_ms?),
         (Some(Effect::Released), _) if let Body::CancelLegs(cancel) = body => Change::Released(cancel.legs, None),
@@ -60,8 +61,8 @@ impl Riddles {
             let Some(answered) = &amendment.answered else { continue };
             let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
             let preempts = verdict.effect == Some(Effect::Preempted) || verdict.reason == Some(Reason::Preempted);
-            let change = shown_by(body, verdict).map(|change| (time_ms, change));
             let effect = verdict.effect;
+            let change = shown_by(body, verdict, answered.legs).map(|change| (time_ms, change));
             let (is_in_sequel, booking) = (answered.is_in_sequel, facts.of((account.into(), booking.to_string())));
             booking.is_preempted |= preempts;
             booking.is_preempted_in_sequel |= preempts && is_in_sequel;
@@ -99,7 +100,11 @@ impl Riddles {
             Some(sets) => {
                 sets.map(|legs| Body::CancelLegs(CancelLegsBody { booking: key.clone(), legs })).for_each(try_out)
             }
-            None => [Body::Cancel(key.clone()), Body::Confirm(key.clone())].into_iter().for_each(try_out),
+            None => {
+                let finishes =
+                    [true, false].map(|is_booked| Body::Finish(FinishBody { booking: key.clone(), is_booked }));
+                [Body::Cancel(key.clone()), Body::Confirm(key.clone())].into_iter().chain(finishes).for_each(try_out)
+            }
         }
     }
 }

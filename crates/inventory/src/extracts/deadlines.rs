@@ -143,6 +143,7 @@ impl Changes {
                     touched.push(hold.0);
                     hold.0
                 }
+                Role::Intent(_) | Role::Finish(..) => return,
                 _ if head.hold_until.0 == 0 => return,
                 Role::Status(_, hold) => {
                     touched.extend(appended.contains(&hold.0).then_some(hold.0));

@@ -1,7 +1,9 @@
 //! Running a joint batch, and making its bookings.
 
+use std::borrow::Cow;
+
 use chimera_ops::codec::Var;
-use chimera_ops::wire::{Body, Bundle, Command, PoolRef};
+use chimera_ops::wire::{Body, Bundle, Command, Key, PoolRef};
 use chimera_ops::{Author, BookingState, CancelLegsBody, Held, Reason, Verdict};
 
 use crate::joint::attempts::Replaced;
@@ -112,7 +114,7 @@ impl Market<'_> {
             preempted = found.preempted;
         }
         let (rules, suspended) = (self.book.summary.rules, permissions.barred == Some(Reason::AccountSuspended));
-        if rules.meters_work() && !self.has_room(permissions, suspended, body) {
+        if rules.meters_work() && !self.has_room(permissions, suspended, (subject.key, body)) {
             return Err(Reason::AccountFull);
         }
         (answer.operation, answer.index) = (abridged(&subject.operation), index);
@@ -124,6 +126,12 @@ impl Market<'_> {
             Body::Amend(amend) if let Some(ledger) = permissions.author.operator() => {
                 (self.amend_leg(ledger, (amend, numbers), answer)?, None)
             }
+            Body::GiveUp(_) => {
+                answer.verdict = Verdict::refused(Reason::GivenUp);
+                (Role::Booking, None)
+            }
+            Body::Intent(intent) => (self.intend(permissions, (subject.key, intent), answer), None),
+            Body::Finish(finish) => (self.finish(permissions.account, (subject.key, finish), answer), None),
             Body::Extend(extend) => (self.extend(permissions, extend, &mut answer.verdict), None),
             Body::Statement(statement) => (self.draw_statement(permissions, statement, answer), None),
             Body::Attest(_) => (self.attest(permissions, body, answer), None),
@@ -179,10 +187,12 @@ impl Market<'_> {
     }
 
     #[inline]
-    fn has_room(&mut self, permissions: &Permissions, suspended: bool, body: &Body) -> bool {
+    fn has_room(&mut self, permissions: &Permissions, suspended: bool, (key, body): (&Key, &Body)) -> bool {
         match (self.book.summary.usage_mut(permissions.account).room(permissions.basic_room, suspended), body) {
             (Room::Anything, _) | (Room::Amendments, Body::Cancel(_) | Body::CancelLegs(..) | Body::Confirm(_)) => true,
             (Room::Amendments, Body::Book(bundle)) => bundle.gives_up,
+            (Room::Amendments, Body::GiveUp(_) | Body::Finish(_)) => true,
+            (_, Body::Finish(finish)) => self.intent_to_finish(permissions.account, (key, finish)).is_some(),
             (_, Body::Cancel(key)) => self.live(permissions.account, key).is_ok(),
             (_, Body::CancelLegs(CancelLegsBody { booking: key, legs }))
                 if self.book.summary.rules.full_accounts_release_legs() =>
@@ -229,6 +239,9 @@ impl Market<'_> {
         let barred = if preempted { Some(Reason::Cancelled) } else { permissions.barred };
         let result = match barred {
             _ if bundle.gives_up => Err((Reason::GivenUp, None)),
+            _ if bundle.until_ms.is_some_and(|until_ms| until_ms.get() <= self.book.summary.time_ms) => {
+                Err((Reason::ChangeExpired, None))
+            }
             None if self.names_withheld_pool(bundle, numbers) => Err((Reason::UnitUnavailable, None)),
             Some(reason) => Err((reason, None)),
             None => self.replace_and_take(permissions, bundle, numbers, answer),
@@ -272,7 +285,10 @@ impl Market<'_> {
             return self.take_instead((&[], &[]), permissions, bundle, numbers, answer).map(|()| None);
         };
         let mut old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
-        let kept = self.split_off_kept(&mut old, bundle)?;
+        let kept = self.split_off_kept(&mut old, (bundle, numbers))?;
+        let (guessed, mut bundle) = (bundle, Cow::Borrowed(bundle));
+        (bundle.added != 0).then(|| kept.fit(bundle.to_mut()));
+        let bundle = &*bundle;
         self.check_release(&old, u8::MAX)?;
         let stands = bundle.hold_ms.0 > 0 && self.book.summary.rules.holds_replacements();
         let partner = self.partner(&old).map(|partner| kept.hide_from(partner));
@@ -296,7 +312,13 @@ impl Market<'_> {
                 self.take_instead((old.holds(), &counted), permissions, bundle, numbers, answer)
             }
         };
-        taken.map_err(|(reason, leg)| (reason, leg.map(|leg| bundle.leg_number(leg))))?;
+        taken.map_err(|(reason, leg)| match leg {
+            // Its gateway has looked for other units than those that it lacks, so it is put off.
+            _ if reason.can_be_pulled_for() && bundle.advice.is_some() && bundle.choices != guessed.choices => {
+                (Reason::SoldOut, None)
+            }
+            leg => (reason, leg.map(|leg| bundle.leg_number(leg))),
+        })?;
         self.carry_over(&old, kept, bundle, answer);
         if stands {
             return Ok(Some(Box::new(old)));

@@ -38,10 +38,12 @@ impl Market<'_> {
             return Ok((Effect::AlreadyConfirmed, None));
         }
         let original = self.check_confirmation(permissions, &hold).map_err(|reason| (reason, None))?;
-        let notes = hold.answer.trailer.legs;
-        let judged = original.as_ref().filter(|_| self.book.summary.rules.offers_fix_holds_of_kept_legs());
-        let carried = notes.kept & !judged.map_or(0, |old| newly_offered(&hold, old));
-        let mut sold = hold.holds().iter().filter(|held| carried >> held.leg & 1 == 0);
+        let rules = self.book.summary.rules;
+        let judged = original.as_ref().filter(|_| rules.offers_fix_holds_of_kept_legs());
+        let offered = judged.map_or(0, |old| newly_offered(&hold, old));
+        let is_sold =
+            |held: &&Held<Var>| offered >> held.leg & 1 == 1 || !hold.has_kept(held, original.as_ref(), rules);
+        let mut sold = hold.holds().iter().filter(is_sold);
         if let Some(refusal) = sold.find_map(|held| Some((self.limit_on(&hold, held, hold_ms)?, Some(held.leg)))) {
             return Err(refusal);
         }

@@ -4,15 +4,16 @@ use chimera_ops::codec::Var;
 use chimera_ops::wire::{Bundle, option_work};
 use chimera_ops::{Held, Reason};
 
+use crate::joint::options::offers;
 use crate::joint::{Market, Refusal};
 use crate::pools::change::UNKNOWN_POOL;
-use crate::records::format::{Answer, Name, Ordinal};
+use crate::records::format::{Answer, Label, Name, Ordinal};
 use crate::records::kept::Kept;
 use crate::records::live::{Live, legs_of};
 
 impl Market<'_> {
     /// Takes the legs that the bundle keeps out of `old`, which is only a copy.
-    pub fn split_off_kept(&mut self, old: &mut Live, bundle: &Bundle) -> Result<Kept, Refusal> {
+    pub fn split_off_kept(&mut self, old: &mut Live, (bundle, numbers): (&Bundle, &[u32])) -> Result<Kept, Refusal> {
         let kept = old.split_off(&bundle.kept, |held| self.pools(held.ledger).digest(held.pool.0 as u32));
         let kept = kept.map_err(|(reason, leg)| (reason, Some(leg)))?;
         for holds in kept.holds.chunk_by(|one, other| one.leg == other.leg) {
@@ -23,10 +24,12 @@ impl Market<'_> {
             self.await_orders_on(ledger, holds.iter().map(|held| held.pool.0 as u32))
                 .map_err(|reason| (reason, None))?;
             let (side, is_narrowed) = (&self.sides[self.slot(ledger)].state, kept.narrowed >> leg & 1 == 1);
-            if is_narrowed && let Some(reason) = side.unmet_minimum(holds) {
+            let added = bundle.addition_to(leg).and_then(|position| offers(bundle, numbers).nth(position));
+            let added = added.map_or(&[][..], |option| option.numbers);
+            if let Some(reason) = side.why_no_leg((holds, is_narrowed), added) {
                 return Err((reason, Some(leg)));
             }
-            if (is_narrowed || bundle.offer_for_kept(leg).is_some())
+            if (is_narrowed || (added.is_empty() && bundle.offer_for_kept(leg).is_some()))
                 && let Some(reason) = self.unmet_consent_to_keep(holds, (&kept, old), bundle)
             {
                 return Err((reason, Some(leg)));
@@ -80,15 +83,18 @@ impl Market<'_> {
             self.hand_on(old, &kept.holds, Ordinal::MAX);
         }
         holds.iter_mut().for_each(|held| held.leg = bundle.leg_number(held.leg));
-        holds.extend(kept.holds);
+        holds.insert_many(0, kept.holds);
         holds.sort_by_key(|held| held.leg);
         trailer.cancel_until.iter_mut().for_each(|(leg, _)| *leg = bundle.leg_number(*leg));
         trailer.cancel_until.extend(kept.cancel_until);
+        // A leg with additions has the earlier of two deadlines.
         trailer.cancel_until.sort_unstable();
+        trailer.cancel_until.dedup_by_key(|(leg, _)| *leg);
         trailer.labels.iter_mut().for_each(|label| label.leg = bundle.leg_number(label.leg));
-        trailer.labels.extend(kept.labels);
-        trailer.labels.sort_by_key(|label| label.leg);
-        for keep in &bundle.kept {
+        for Label { leg, ledger, mark, offer } in kept.labels {
+            Label::edit(&mut trailer.labels, (ledger, leg), |own| (own.mark, own.offer) = (mark, own.offer.or(offer)));
+        }
+        for keep in bundle.kept.iter().filter(|keep| !bundle.adds_to(keep.leg)) {
             bundle.offer_for_kept(keep.leg).into_iter().for_each(|offer| trailer.bind((keep.ledger, keep.leg), offer));
         }
     }

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use chimera_ops::codec::Var;
 use chimera_ops::wire::{Body, Key, option_work};
-use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, Reason, Verdict};
+use chimera_ops::{BookingState, CancelLegsBody, Effect, Held, IntentState, Reason, Verdict};
 
 use crate::joint::{Market, Permissions};
 use crate::policy::expiry::{Deadline, EXPIRY_POOLS_MAX};
 use crate::records::format::{LegNotes, Link, Name, Ordinal, Revocation, Role};
-use crate::records::live::{Live, NotLive, legs_of, only_in, why_not_live};
+use crate::records::live::{Live, NotLive, only_in, why_not_live};
 use crate::state::book::BookSummary;
 use crate::state::events::Event;
 use crate::state::holds::Turn;
@@ -26,9 +26,14 @@ const ORDINARY_BOOKING_WORK: usize = 40;
 impl Market<'_> {
     /// The booking under `key` if it is live.
     ///
-    /// A hold that is overdue expires here, as does its partner, so a backlog of expiries changes no outcome.
+    /// A hold that is overdue expires here, as does its partner or its intent, so a backlog of expiries changes no outcome.
     pub fn live(&mut self, account: Var, key: &Key) -> Result<Live, NotLive> {
         let live = Live::find(&self.book.records, Name { account, key: key.clone() }, Ordinal::MAX)?;
+        let intent = live.intent.and_then(|intent| self.book.records.intent(intent));
+        if let Some(intent) = intent.filter(|intent| intent.until_ms <= self.book.summary.time_ms) {
+            self.drop_intent(&intent, IntentState::Expired);
+            return self.live(account, key);
+        }
         let partner = self.partner(&live);
         let overdue = partner.iter().chain([&live]).find(|booking| booking.is_overdue(self.book.summary.time_ms));
         match overdue {
@@ -161,11 +166,15 @@ impl Market<'_> {
         if permissions.barred == Some(Reason::AccountSuspended) {
             return Err(Reason::AccountSuspended);
         }
-        let LegNotes { kept, spared, .. } = hold.answer.trailer.legs;
-        let retired = legs_of(hold.holds().iter().filter(|held| self.retired_ms(held).is_some()));
+        let (LegNotes { spared, .. }, rules) = (hold.answer.trailer.legs, self.book.summary.rules);
+        let retired = hold.holds().iter().filter(|held| self.retired_ms(held).is_some());
         // What it has kept of a permanent booking was sold before.
-        let was_sold = || retired & !kept == 0 && self.partner(hold).is_some_and(|original| original.hold_until.0 == 0);
-        if self.book.summary.rules.retiring_bars_confirmation() && retired != 0 && !was_sold() {
+        let was_sold =
+            |old: Live| old.hold_until.0 == 0 && retired.clone().all(|held| hold.has_kept(held, Some(&old), rules));
+        if rules.retiring_bars_confirmation()
+            && retired.clone().next().is_some()
+            && !self.partner(hold).is_some_and(was_sold)
+        {
             return Err(Reason::Retired);
         }
         let original = self.partner(hold).filter(|partner| hold.replaces(partner));
@@ -182,7 +191,7 @@ impl Market<'_> {
 
     /// Ends a booking in favour of its held replacement.
     pub fn supersede(&mut self, original: &Live, hold: &Live) {
-        let kept = hold.holds().iter().filter(|held| hold.answer.trailer.legs.kept >> held.leg & 1 == 1);
+        let kept = hold.holds().iter().filter(|held| hold.has_kept(held, Some(original), self.book.summary.rules));
         self.hand_on(original, &Vec::from_iter(kept.cloned()), hold.ordinal);
         self.release(&[original], Some(hold), BookingState::Replaced, None);
     }
@@ -253,7 +262,17 @@ impl Market<'_> {
         hold.holds().len() + self.partner(hold).map_or(0, |partner| partner.holds().len())
     }
 
-    /// Ends the holds whose time has come. Accounts take turns, each with its earliest.
+    /// Ends a hold or an intent, and returns what that counts.
+    fn expire_one(&mut self, ordinal: Ordinal) -> Option<usize> {
+        let Some(hold) = Live::at(&self.book.records, ordinal, Ordinal::MAX) else {
+            return Some(self.drop_intent(&self.book.records.intent(ordinal)?, IntentState::Expired));
+        };
+        let pools = self.pools_ending_with(&hold);
+        self.end(&hold, BookingState::Expired);
+        Some(pools)
+    }
+
+    /// Ends the holds and intents whose time has come. Accounts take turns, each with its earliest.
     pub fn expire(&mut self) {
         let (holds, now_ms) = (&self.book.holds, self.book.summary.time_ms);
         let is_due = |&(deadline_ms, _): &Deadline| deadline_ms <= now_ms;
@@ -263,10 +282,8 @@ impl Market<'_> {
         let mut pools = 0;
         while pools < EXPIRY_POOLS_MAX
             && let Some(turn) = turns.pop_first()
-            && let Some(hold) = Live::at(&self.book.records, turn.hold.1, Ordinal::MAX)
+            && let Some(own) = self.expire_one(turn.hold.1)
         {
-            let own = self.pools_ending_with(&hold);
-            self.end(&hold, BookingState::Expired);
             turns.extend(turn.next(&self.book.holds, own, self.book.summary.rules).filter(|next| is_due(&next.hold)));
             pools += own;
         }

@@ -6,6 +6,7 @@ pub mod attesting;
 pub mod blame;
 pub mod booking;
 pub mod caps;
+pub mod changing;
 pub mod extending;
 pub mod headroom;
 pub mod keeping;

@@ -260,6 +260,7 @@ impl Market<'_> {
                 return None;
             }
             let booking = found.and_then(|found| found.first).map(|(ordinal, _)| Var(ordinal));
+            other.iter().for_each(|booking| self.restore_step_of_change(booking, &name.key, &answer));
             answer.trailer.awaited = other.filter(|_| booking.is_none()).map(|other| other.key.into());
             role = Role::Amendment(booking);
         } else if answer.holds.is_empty() {
@@ -476,8 +477,14 @@ impl Market<'_> {
     /// The answer of a booking that was restored without its operation's digest, if this could be that
     /// operation. `numbers` are those of its pools.
     pub fn restored_answer(&self, found: &Found, body: &Body, numbers: &[u32]) -> Option<Answer> {
-        let (Body::Book(bundle), (ordinal, _)) = (body, found.first.as_ref()?) else { return None };
-        let answer = self.book.records.answer(*ordinal)?;
+        let answer = self.book.records.answer(found.first.as_ref()?.0)?;
+        let bundle = match body {
+            Body::Book(bundle) => bundle,
+            Body::GiveUp(_) if [UNKNOWN_OPERATION, ATTESTED_OPERATION].contains(&answer.operation) => {
+                return Some(*answer);
+            }
+            _ => return None,
+        };
         match answer.operation {
             UNKNOWN_OPERATION => {}
             ATTESTED_OPERATION => return may_have_become(bundle, numbers, &answer).then_some(*answer),
@@ -485,6 +492,9 @@ impl Market<'_> {
         }
         let was_taken = |Offer { choice, numbers }: &Offer| {
             let holds = || answer.holds.iter().filter(|held| held.leg == bundle.leg_number(choice.leg));
+            if bundle.adds_to(bundle.leg_number(choice.leg)) {
+                return numbers.iter().all(|&pool| holds().any(|held| held.pool.0 == u64::from(pool)));
+            }
             let is_wanted = |held: &Held<Var>| match &choice.want {
                 Want::Units(units) => *units == held.units,
                 want => want.count() == held.units.len(),
@@ -498,13 +508,12 @@ impl Market<'_> {
                     && (pools.is_empty() || pools.contains(&self.pools(held.ledger).digest(held.pool.0 as u32)))
             };
             let holds = || answer.holds.iter().filter(|held| held.leg == *leg);
-            holds().count() >= pools.len().max(1) && holds().all(is_wanted)
+            holds().count() >= pools.len().max(1) && holds().all(is_wanted) && !bundle.adds_to(*leg)
         };
         let taken = offers(bundle, numbers).filter(was_taken).map(|offer| bundle.leg_number(offer.choice.leg));
         let served =
             taken.chain(bundle.kept.iter().filter(was_kept).map(|keep| keep.leg)).fold(0, |bits, leg| bits | 1 << leg);
-        let fits = (legs_of(answer.holds.iter()) == served
-            && served.count_ones() as usize == bundle.legs().count() + bundle.kept.len())
+        let fits = (legs_of(answer.holds.iter()) == served && served.count_ones() as usize == bundle.leg_count())
             && (bundle.hold_ms.0 > 0) == answer.verdict.expires_ms.is_some()
             && bundle.terms.as_deref() == answer.trailer.remarks.terms.as_ref();
         fits.then_some(*answer)

@@ -195,7 +195,7 @@ impl Market<'_> {
     fn revoke(&mut self, booking: Live, covers: impl Fn(&Held<Var>) -> bool, revocation: &Revocation) -> usize {
         let (pools, legs) = (booking.holds().len(), legs_of(booking.holds().iter().filter(|held| covers(held))));
         let is_by_leg = booking.answer.trailer.legs.are_revoked_singly && booking.hold_until.0 == 0;
-        if !is_by_leg || legs == booking.legs() {
+        if !(is_by_leg || self.is_giving_up(&booking, legs)) || legs == booking.legs() {
             self.end_because(&booking, BookingState::Revoked, Some(revocation));
         } else if legs != 0 {
             if let Some(replacement) = self.partner(&booking) {

@@ -27,7 +27,7 @@ impl Market<'_> {
         match event {
             _ if !summary.rules.keeps_totals() => {}
             Event::Answered(_, Role::Booking, answer) => add(Changed::made(answer)),
-            Event::Answered(..) | Event::Linked(_) | Event::Preempted => {}
+            Event::Answered(..) | Event::Linked(_) | Event::Preempted | Event::Intended(..) | Event::Finished(..) => {}
             // One that is replaced has been split, and lacks what its replacement keeps.
             Event::Entered(booking, state, why) if state != BookingState::Replaced => {
                 add(Changed::to(state, &booking.answer, summary.time_ms, why))

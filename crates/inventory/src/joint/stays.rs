@@ -4,6 +4,7 @@
 //! nights around it in the option, whose names differ only in that date. For any other pool, all of the option's count.
 
 use chimera_ops::codec::Var;
+use chimera_ops::limits::POOLS_PER_OPTION_MAX;
 use chimera_ops::wire::Bundle;
 use chimera_ops::{Held, Offer, PoolRules, Reason};
 use jiff::civil::Date;
@@ -23,12 +24,14 @@ impl Side {
             return None;
         }
         // Such a pool may have no name here, and is itself what the option fails for.
-        let is_off_sale = |&pool: &u32| pool == UNKNOWN_POOL || self.pools.get(pool).is_retired();
-        let by_name = || (!numbers.iter().any(is_off_sale)).then(|| stays(&self.pools, numbers));
-        let mut lengths = None;
+        let is_off_sale = |&pool: &u32| self.is_off_sale(pool);
+        // What is added to a leg meets its minimums together with that.
+        let is_added = bundle.added != 0 && bundle.adds_to(bundle.leg_number(bundle.choices[position].leg));
+        let (mut lengths, pools) = (None, if is_added { usize::MAX } else { numbers.len() });
+        let by_name = || (!is_added && !numbers.iter().any(is_off_sale)).then(|| stays(&self.pools, numbers));
         let broken = numbers.iter().enumerate().find_map(|(at, &pool)| {
-            let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(numbers.len(), |lengths| lengths[at]);
-            self.summary.v2.policies.get(pool)?.broken_rule(bundle, numbers.len(), stay, now_ms)
+            let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(pools, |lengths| lengths[at]);
+            self.summary.v2.policies.get(pool)?.broken_rule(bundle, pools, stay, now_ms)
         });
         let offer = bundle.offer_at(position);
         broken.or_else(|| self.unmet_consent(numbers.iter().copied().filter(|pool| !is_off_sale(pool)), offer, now_ms))
@@ -51,11 +54,24 @@ impl Side {
         offer.filter(|offer| offer.expires_ms <= now_ms).map(|_| Reason::OfferExpired)
     }
 
-    /// The first minimum that what is left of a leg falls short of. Some of its pools may be retired.
-    pub fn unmet_minimum(&self, holds: &[Held<Var>]) -> Option<Reason> {
-        let numbers = Short::from_iter(holds.iter().map(|held| held.pool.0 as u32));
-        let mut stays = numbers.iter().zip(stays(&self.pools, &numbers));
+    /// Why what is `kept` of a leg makes no leg together with the `added` pools, such as the first minimum that the whole falls short
+    /// of. Those of the kept pools count only if the leg is narrowed. Some of these may be retired.
+    pub fn why_no_leg(&self, (kept, is_narrowed): (&[Held<Var>], bool), added: &[u32]) -> Option<Reason> {
+        let mut numbers = Short::from_iter(kept.iter().map(|held| held.pool.0 as u32));
+        if added.iter().any(|pool| numbers.contains(pool)) {
+            return Some(Reason::Invalid);
+        } else if !added.is_empty() && numbers.len() + added.len() > POOLS_PER_OPTION_MAX {
+            return Some(Reason::TooComplex);
+        } else if (added.is_empty() && !is_narrowed) || added.iter().any(|&pool| self.is_off_sale(pool)) {
+            return None;
+        }
+        numbers.extend_from_slice(added);
+        let mut stays = numbers.iter().zip(stays(&self.pools, &numbers)).skip(if is_narrowed { 0 } else { kept.len() });
         stays.find_map(|(&pool, stay)| unmet_minimum(self.terms_of(pool)?, numbers.len(), || stay))
+    }
+
+    fn is_off_sale(&self, pool: u32) -> bool {
+        pool == UNKNOWN_POOL || self.pools.get(pool).is_retired()
     }
 
     /// A pool's rules, or what is left of them if it is retired.

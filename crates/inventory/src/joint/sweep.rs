@@ -118,6 +118,7 @@ impl Market<'_> {
             Role::Booking => !answer.is_some_and(|answer| self.write_off(ordinal, head, answer)),
             Role::Amendment(Some(booking)) | Role::Status(_, booking) | Role::Legs(booking, _) => remains(booking),
             Role::Amended(booking) | Role::Extended(booking, _) => remains(booking),
+            Role::Intent(booking) | Role::Finish(_, booking, _) => remains(booking),
             Role::Link(link) => remains(link.original) && remains(link.replacement),
             // It stays for as long as the booking that it came before. One of 0.1.0 doesn't say which that was.
             Role::Amendment(None) if self.book.summary.rules.records_pruning() => {

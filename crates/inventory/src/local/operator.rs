@@ -176,6 +176,9 @@ impl Local<'_> {
             | Body::CancelLegs(..)
             | Body::Confirm(_)
             | Body::Extend(_)
+            | Body::GiveUp(_)
+            | Body::Intent(_)
+            | Body::Finish(_)
             | Body::Pull(_) => Err(Reason::UnknownAccount),
             Body::Amend(_) | Body::Attest(_) | Body::Statement(_) | Body::OperatorPull(_) => {
                 Err(Reason::UnknownAccount)

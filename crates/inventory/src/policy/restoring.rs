@@ -179,7 +179,7 @@ impl Story {
         let is_answer = |Made { verdict, holds, trailer, refers_to, labels, .. }: &Made<String>| {
             let is_taken = verdict.reason.is_none() && matches!(self.title.kind, Kind::Booking | Kind::Hold);
             let is_extension = self.title.kind == Kind::Amendment
-                && matches!(verdict.effect, Some(Effect::Extended | Effect::Unchanged));
+                && matches!(verdict.effect, Some(Effect::Extended | Effect::Unchanged | Effect::Intended));
             (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
                 && (holds.is_empty() != is_taken || (is_taken && rules.restores_bookings_without_own_legs()))
                 && verdict.expires_ms.is_some() == (is_extension || (is_taken && self.title.kind == Kind::Hold))

@@ -8,6 +8,7 @@ use chimera_ops::{AccountStanding, Booking, BookingState, Held, Hold, Leaf, List
 use chimera_types::{Hash, LedgerId};
 
 use crate::inventory::Inventory;
+use crate::reads::feed::Audience;
 use crate::reads::{Moment, View};
 use crate::records::by_pool::{Search, read_holds};
 use crate::records::format::{Answer, Head, Name, Ordinal, Role, head_of};
@@ -51,8 +52,17 @@ impl Inventory {
     }
 
     /// A hold that is overdue is pending, until it has expired or has lapsed on some side. So is its open replacement.
+    /// So is a booking that is changing its suppliers, whose new legs may be booked by now.
     pub fn read_booking_at(&self, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
-        let Moment { view, now_ms } = at.into();
+        self.read_booking_as(Audience::Account(account), (account, key), at.into())
+    }
+
+    fn read_booking_as(
+        &self,
+        reader: Audience,
+        (account, key): (&str, &str),
+        Moment { view, now_ms }: Moment,
+    ) -> Booking {
         let Some(key) = Key::new(key) else { return Booking::only(BookingState::Unknown) };
         let sides = || self.sides.iter().map(|side| &side.decided().summary);
         let is_pending = sides().any(|side| self.awaits_verdict(view, side.book, account, &key));
@@ -78,6 +88,11 @@ impl Inventory {
         };
         match booking {
             _ if is_pending => Booking::only(BookingState::Pending),
+            Some((.., BookingState::Booked))
+                if matches!(reader, Audience::Account(_)) && found.open_intent().is_some() =>
+            {
+                Booking::only(BookingState::Pending)
+            }
             Some((ordinal, _, answer, state @ (BookingState::Booked | BookingState::Held))) => Booking {
                 state,
                 holds: answer.holds.iter().map(|held| self.hold(held)).collect(),
@@ -223,7 +238,8 @@ impl Inventory {
     /// A booking as a ledger's operator may see it.
     pub fn read_legs(&self, ledger: LedgerId, account: &str, key: &str, at: impl Into<Moment>) -> Booking {
         let at = at.into();
-        let (mut booking, name) = (self.read_booking_at(account, key, at), &self.network.ledger(ledger).name);
+        let mut booking = self.read_booking_as(Audience::Ledger(ledger), (account, key), at);
+        let name = &self.network.ledger(ledger).name;
         booking.holds.retain(|hold| hold.ledger == *name);
         if booking.holds.is_empty() && matches!(booking.state, BookingState::Booked | BookingState::Held) {
             return Booking::only(self.end_of_legs(ledger, account, key, at.view));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, Held, Movement};
+use chimera_ops::{Amendment, BookingState, Bookmark, Change, FeedCursor, Held, IntentNote, IntentState, Movement};
 use chimera_types::LedgerId;
 
 use crate::inventory::Inventory;
@@ -165,10 +165,11 @@ impl Inventory {
         self.visit_unjudged(view, |account, head, _| {
             let is_own = !matches!(audience, Audience::Account(own) if own != account);
             found |= is_own
-                && matches!(
-                    head.role,
-                    Role::Booking | Role::Status(..) | Role::Legs(..) | Role::Amended(_) | Role::Extended(..)
-                );
+                && match head.role {
+                    Role::Booking | Role::Status(..) | Role::Legs(..) | Role::Amended(_) | Role::Extended(..) => true,
+                    Role::Intent(_) | Role::Finish(..) => matches!(audience, Audience::Account(_)),
+                    _ => false,
+                };
         });
         found
     }
@@ -192,6 +193,10 @@ impl Inventory {
 
     fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
         let (records, sees) = (&self.book.state.records, |ledger| audience.sees(ledger));
+        let intent = intent_of(records, ordinal, head);
+        if intent.is_some() && !matches!(audience, Audience::Account(_)) {
+            return None;
+        }
         let name = |ledger| self.network.ledger(ledger).name.clone();
         let shown =
             |holds: &[Held<Var>]| holds.iter().filter(|held| sees(held.ledger)).map(|held| self.hold(held)).collect();
@@ -201,7 +206,11 @@ impl Inventory {
             account: account.into(),
             booking: head.name.key.to_string(),
             state: changed.state,
-            holds: shown(&changed.booking.holds),
+            holds: shown(if intent.is_some() && changed.state != BookingState::Booked {
+                &[]
+            } else {
+                &changed.booking.holds
+            }),
             time_ms: Some(changed.time_ms).filter(|&time_ms| time_ms > 0),
             extended_to_ms: changed.extended_to_ms,
             released: shown(changed.released.unwrap_or_default()),
@@ -212,6 +221,7 @@ impl Inventory {
                 waive: own.waives,
                 mark: own.mark.clone(),
             }),
+            intent,
             revoked_by: changed.revocation.map(|by| name(by.ledger)),
             reason: changed.reason().map(String::from),
             replaces: hold_of(ordinal, head).and_then(|hold| records.original_of(hold)),
@@ -222,9 +232,19 @@ impl Inventory {
     }
 }
 
+fn intent_of(records: &Records, ordinal: Ordinal, head: &Head) -> Option<IntentNote> {
+    let (state, intent) = match head.role {
+        Role::Intent(_) => (IntentState::Open, ordinal),
+        Role::Finish(state, _, intent) => (state, intent.0),
+        _ => return None,
+    };
+    Some(IntentNote { key: records.intent(intent)?.intention.key.to_string(), state, expires_ms: head.hold_until.0 })
+}
+
 /// The hold that a record starts, prolongs, confirms or ends.
 fn hold_of(ordinal: Ordinal, head: &Head) -> Option<Ordinal> {
     match head.role {
+        Role::Intent(_) | Role::Finish(..) => None,
         _ if head.hold_until.0 == 0 => None,
         Role::Status(_, hold) | Role::Extended(hold, _) => Some(hold.0),
         _ => Some(ordinal),

@@ -6,6 +6,7 @@ pub mod admissions;
 pub mod audit;
 pub mod bookings;
 pub mod census;
+pub mod changes;
 mod counted;
 pub mod feed;
 mod gains;

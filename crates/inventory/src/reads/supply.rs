@@ -128,16 +128,19 @@ impl Inventory {
         supply
     }
 
+    pub(super) fn digest_of(&self, held: &Held<Var>) -> PoolDigest {
+        self.side(held.ledger).map_or(PoolDigest([0; _]), |side| side.state.pools.digest(held.pool.0 as u32))
+    }
+
     /// What a booking gives up of the one that it replaces, and that one's partner. Nothing if it can't keep its legs.
     fn replaced(&self, account: &str, bundle: &Bundle) -> Option<(Live, Option<Live>)> {
         let records = &self.book.state.records;
         let mut old = Live::find(records, self.name_now(account, bundle.replaces.as_ref()?)?, Ordinal::MAX).ok()?;
-        let digest = |held: &Held<Var>| Some(self.side(held.ledger)?.state.pools.digest(held.pool.0 as u32));
         let others = match bundle.amended_leg {
             Some(leg) => Some(old.split_off_others(leg)).filter(|_| old.hold_until.0 == 0 && old.legs() != 0)?,
             None => Kept::default(),
         };
-        let kept = old.split_off(&bundle.kept, |held| digest(held).unwrap_or(PoolDigest([0; _]))).ok()?;
+        let kept = old.split_off(&bundle.kept, |held| self.digest_of(held)).ok()?;
         let partner = old.partner(records, Ordinal::MAX).map(|partner| kept.hide_from(others.hide_from(partner)));
         Some((old, partner))
     }
@@ -282,7 +285,7 @@ impl Inventory {
         self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)))
     }
 
-    fn name_now(&self, account: &str, key: &Key) -> Option<Name> {
+    pub(super) fn name_now(&self, account: &str, key: &Key) -> Option<Name> {
         let number = *self.book.state.summary.accounts.get(account)?;
         Some(Name { account: Var(number.into()), key: key.clone() })
     }

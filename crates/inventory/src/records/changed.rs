@@ -60,6 +60,7 @@ impl Records {
         let of = match head.role {
             Role::Booking => return Some(visit(Changed::made(&*self.answer(ordinal)?))),
             Role::Status(_, of) | Role::Legs(of, _) | Role::Amended(of) | Role::Extended(of, _) => of.0,
+            Role::Intent(of) | Role::Finish(_, of, _) => of.0,
             _ => return None,
         };
         let (_, _, mut booking, before) = self.find(&head.name, ordinal).booking(self).filter(|found| found.0 == of)?;
@@ -79,6 +80,7 @@ impl Records {
         let state = if let Role::Status(state, _) = head.role { state } else { before };
         let extended_to_ms = matches!(head.role, Role::Extended(..)).then_some(head.hold_until.0);
         let (time_ms, revocation) = self.note(ordinal);
+        let revocation = revocation.filter(|_| !matches!(head.role, Role::Intent(_)));
         let changed = Changed::to(state, &booking, time_ms, revocation.as_ref());
         Some(visit(Changed { released: released.as_deref(), extended_to_ms, ..changed }))
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{List, Var, Word, append, push_pair};
 use chimera_ops::wire::Key;
-use chimera_ops::{BookingState, Effect, Held, LegNote, Remarks, Stated, Verdict};
+use chimera_ops::{BookingState, Effect, Held, IntentState, LegNote, Remarks, Stated, Verdict};
 use chimera_types::{Hash, LedgerId, PartitionId};
 
 /// Taking such a record for a pruned one would tell a client that its booking never was.
@@ -52,6 +52,10 @@ pub enum Role {
     Amended(Var),
     /// The hold at this ordinal has a later deadline than this one, which it had before.
     Extended(Var, Var),
+    /// The booking at this ordinal is changing its suppliers. An [`Intention`](super::intent::Intention) follows the time.
+    Intent(Var),
+    /// That has ended. It has the ordinals of the booking and of the intent.
+    Finish(IntentState, Var, Var),
 }
 
 impl Role {
@@ -78,7 +82,7 @@ impl Link {
 pub struct Head {
     pub name: Name,
     pub height: Var,
-    /// The deadline of the hold that a booking starts, an extension prolongs or a status ends, or 0.
+    /// The deadline of the hold that a booking starts, an extension prolongs or a status ends, or that of an intent, or 0.
     pub hold_until: Var,
     pub role: Role,
 }

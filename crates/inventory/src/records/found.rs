@@ -6,7 +6,7 @@ use chimera_types::LedgerId;
 
 use crate::records::Records;
 use crate::records::amended::Amended;
-use crate::records::format::{Answer, Head, Link, Name, Ordinal, Role, first_state};
+use crate::records::format::{Answer, Head, Link, Name, Ordinal, Revocation, Role, first_state};
 use crate::storage::Probe;
 
 /// What the records say about one name.
@@ -24,6 +24,9 @@ pub struct Found {
     amended: Vec<(Ordinal, Ordinal)>,
     /// For each extension, its own ordinal, the hold and its new deadline.
     extended: Vec<(Ordinal, Ordinal, u64)>,
+    /// For each intent, its own ordinal and the booking. And the ordinals of those that have ended.
+    intents: Vec<(Ordinal, Ordinal)>,
+    finished: Vec<Ordinal>,
     pub preempted: bool,
     pub newest: Option<Ordinal>,
 }
@@ -40,6 +43,21 @@ impl Found {
         let counts = |at: Ordinal| records.note(at).1.is_some_and(|by| ledger.is_none_or(|ledger| ledger == by.ledger));
         let before = |at: Ordinal| own().filter(|(earlier, ..)| *earlier < at).fold(0, |all, (.., legs)| all | legs);
         own().filter(|(at, ..)| counts(*at)).fold(0, |all, &(at, _, legs)| all | (legs & !before(at)))
+    }
+
+    /// The first revocation of some of a booking's legs that came after the record `since`.
+    pub fn revocation_since(&self, records: &Records, booking: Ordinal, since: Ordinal) -> Option<Revocation> {
+        let later = self.released.iter().filter(|(at, of, _)| *of == booking && *at > since);
+        later.filter_map(|&(at, ..)| Some((at, records.note(at).1?))).min_by_key(|(at, _)| *at).map(|(_, why)| why)
+    }
+
+    pub fn intents(&self, booking: Ordinal) -> usize {
+        self.intents.iter().filter(|(_, of)| *of == booking).count()
+    }
+
+    /// It stays open if its booking ends.
+    pub fn open_intent(&self) -> Option<Ordinal> {
+        self.intents.iter().map(|&(at, _)| at).find(|at| !self.finished.contains(at))
     }
 
     /// A booking's amendments, oldest first, each with the ordinal of its record.
@@ -93,6 +111,8 @@ impl Records {
                     found.amended.insert(found.amended.partition_point(|&(at, _)| at < ordinal), (ordinal, booking.0))
                 }
                 Role::Extended(hold, _) => found.extended.push((ordinal, hold.0, head.hold_until.0)),
+                Role::Intent(booking) => found.intents.push((ordinal, booking.0)),
+                Role::Finish(.., intent) => found.finished.push(intent.0),
                 Role::Preempted => found.preempted = true,
                 _ => found.first = Some((ordinal, head)),
             }

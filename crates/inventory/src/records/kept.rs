@@ -4,7 +4,7 @@
 //! replacement, in a block or at a gateway, is shown only the rest.
 
 use chimera_ops::codec::Var;
-use chimera_ops::wire::PoolDigest;
+use chimera_ops::wire::{Bundle, PoolDigest};
 use chimera_ops::{Held, Keep, Reason};
 
 use crate::records::format::Label;
@@ -21,6 +21,11 @@ pub struct Kept {
 }
 
 impl Kept {
+    /// Has the bundle's additions want what their legs have in their last pools.
+    pub fn fit(&self, bundle: &mut Bundle) {
+        bundle.fit_additions(|leg| self.holds.iter().rfind(|held| held.leg == leg).map(|held| &held.units));
+    }
+
     /// Hides the kept units from a held replacement that has some of them too.
     pub fn hide_from(&self, mut other: Live) -> Live {
         if !self.holds.is_empty() {

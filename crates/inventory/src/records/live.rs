@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use chimera_ops::codec::Var;
 use chimera_ops::{BookingState, Held, Reason, Units};
-use chimera_types::LedgerId;
+use chimera_types::{LedgerId, Rules};
 
 use crate::records::Records;
 use crate::records::amended::Amended;
@@ -31,6 +31,9 @@ pub struct Live {
     pub link: Option<Link>,
     /// How many held replacements it has had.
     pub links: usize,
+    /// Its open [intent](super::intent), and how many it has had.
+    pub intent: Option<Ordinal>,
+    pub intents: usize,
     /// The legs that it has released, as bits.
     pub released: u8,
 }
@@ -81,8 +84,9 @@ impl Live {
     /// Why its other replacements allow none now. It `stands` on beside one that is held.
     pub fn why_not_replaceable(&self, partner: Option<&Live>, stands: bool) -> Option<Reason> {
         match partner {
+            _ if self.intent.is_some() => Some(Reason::ReplacementOpen),
             Some(partner) => (stands || self.replaces(partner)).then_some(Reason::ReplacementOpen),
-            None => (stands && self.links >= HELD_REPLACEMENTS_MAX).then_some(Reason::TooComplex),
+            None => (stands && self.links + self.intents >= HELD_REPLACEMENTS_MAX).then_some(Reason::TooComplex),
         }
     }
 
@@ -101,7 +105,8 @@ impl Live {
         let links = || found.links.iter().filter(|(_, link)| link.other(ordinal).is_some());
         let link = links().max_by_key(|(at, _)| *at).map(|&(_, link)| link);
         let links = links().filter(|(_, link)| link.original.0 == ordinal).count();
-        Ok(Live { ordinal, name, hold_until, answer, link, links, released: found.released_legs(ordinal) })
+        let (intent, intents, released) = (found.open_intent(), found.intents(ordinal), found.released_legs(ordinal));
+        Ok(Live { ordinal, name, hold_until, answer, link, links, intent, intents, released })
     }
 
     /// An expired hold as it last stood, and the record of its expiry.
@@ -131,6 +136,12 @@ impl Live {
             Some(replacement) if replacement.replaces(self) => only_in([self.holds(), replacement.holds()], None),
             original => only_in([self.holds()], original.map(Live::holds)),
         }
+    }
+
+    /// For a held replacement: whether these units of it were sold before. It may have added others to a leg that it keeps.
+    pub fn has_kept(&self, held: &Held<Var>, original: Option<&Live>, rules: Rules) -> bool {
+        let had = |old: &Live| only_in([std::slice::from_ref(held)], [old.holds()]).is_empty();
+        self.answer.trailer.legs.kept >> held.leg & 1 == 1 && (!rules.changes_trips() || original.is_none_or(had))
     }
 
     pub fn is_overdue(&self, time_ms: u64) -> bool {

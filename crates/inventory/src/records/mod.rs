@@ -8,6 +8,7 @@ pub mod by_pool;
 pub mod changed;
 pub mod format;
 mod found;
+pub mod intent;
 pub mod kept;
 pub mod live;
 pub mod receipts;
@@ -19,7 +20,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::codec::{Var, append};
 use chimera_ops::wire::Key;
 use chimera_types::{Hash, Piece};
@@ -275,19 +276,19 @@ impl Records {
         })
     }
 
-    /// Appends a record that has no answer, with its time.
+    /// Appends a record that has no answer, with its time and any `note`.
     pub fn append_dated_note(
         &mut self,
         probe: Probe,
         head: &Head,
         time_ms: u64,
-        revocation: Option<&Revocation>,
+        note: Option<&impl BorshSerialize>,
     ) -> usize {
         self.index.insert(probe, self.len());
         self.chunks.push(time_ms, |bytes| {
             head.write(bytes);
             Var(time_ms).push(bytes);
-            revocation.into_iter().for_each(|revocation| append(bytes, revocation));
+            note.into_iter().for_each(|note| append(bytes, note));
         })
     }
 

@@ -3,12 +3,13 @@
 //! Whatever must follow from all changes of bookings, as the open holds do, belongs in [`Book::record`]. Only
 //! [`Market::record`](crate::joint::Market::record) calls that, and adds what needs the pools.
 
-use chimera_ops::BookingState;
 use chimera_ops::codec::Var;
+use chimera_ops::{BookingState, IntentState};
 use chimera_types::Height;
 
 use crate::records::amended::Amended;
 use crate::records::format::{Answer, Head, Link, Name, Revocation, Role};
+use crate::records::intent::{Intent, Intention};
 use crate::records::live::Live;
 use crate::state::book::Book;
 use crate::storage::Probe;
@@ -25,6 +26,10 @@ pub enum Event<'a> {
     Amended(&'a Live, &'a Amended<Var>),
     /// A hold lasts until this later time.
     Extended(&'a Live, u64),
+    /// It begins to change its suppliers, and has until this time.
+    Intended(&'a Live, &'a Intention, u64),
+    /// That has ended.
+    Finished(&'a Intent, IntentState),
     /// It is one of the two in a held replacement.
     Linked(Link),
     /// The key was cancelled before it arrived.
@@ -43,6 +48,10 @@ impl Book {
             Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
             Event::Amended(booking, _) => (Role::Amended(Var(booking.ordinal)), Var(0)),
             Event::Extended(hold, until_ms) => (Role::Extended(Var(hold.ordinal), hold.hold_until), Var(until_ms)),
+            Event::Intended(booking, _, until_ms) => (Role::Intent(Var(booking.ordinal)), Var(until_ms)),
+            Event::Finished(intent, state) => {
+                (Role::Finish(state, Var(intent.booking), Var(intent.ordinal)), Var(intent.until_ms))
+            }
             Event::Linked(link) => (Role::Link(link), Var(0)),
             Event::Preempted => (Role::Preempted, Var(0)),
         };
@@ -55,7 +64,11 @@ impl Book {
                 let probe = self.records.probe(head.name.account, &head.name.key);
                 return self.records.append_amended(probe, (&head, booking.ordinal), change, time_ms);
             }
-            Event::Extended(..) => (true, None),
+            Event::Intended(_, intention, _) => {
+                let probe = self.records.probe(head.name.account, &head.name.key);
+                return self.records.append_dated_note(probe, &head, time_ms, Some(intention));
+            }
+            Event::Extended(..) | Event::Finished(..) => (true, None),
             Event::Linked(_) => (rules.lapses_replacements(), None),
             Event::Preempted => (false, None),
         };

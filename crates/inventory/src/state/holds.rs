@@ -1,4 +1,4 @@
-//! The open holds, and the order in which overdue ones end when a block has no room for all.
+//! The open holds and intents, and the order in which overdue ones end when a block has no room for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -15,6 +15,8 @@ pub struct Holds {
     by_account: BTreeMap<Var, BTreeSet<Deadline>>,
     /// The earliest of each account.
     firsts: BTreeSet<(Deadline, Var)>,
+    /// The intents among them, by account. They expire as holds do.
+    intents: BTreeSet<(Var, Ordinal)>,
 }
 
 impl Holds {
@@ -28,8 +30,20 @@ impl Holds {
                 self.set(account, (before.0, hold.0), !added);
                 self.set(account, (until_ms, hold.0), added);
             }
+            Role::Intent(_) => self.set_intent(account, (until_ms, ordinal), added),
+            Role::Finish(.., intent) => self.set_intent(account, (until_ms, intent.0), !added),
             _ => self.set(account, (until_ms, ordinal), added),
         }
+    }
+
+    fn set_intent(&mut self, account: Var, intent: Deadline, open: bool) {
+        self.set(account, intent, open);
+        _ = if open { self.intents.insert((account, intent.1)) } else { self.intents.remove(&(account, intent.1)) };
+    }
+
+    /// An account's, oldest first.
+    pub fn intents(&self, account: Var) -> impl Iterator<Item = Ordinal> {
+        self.intents.range((account, 0)..=(account, Ordinal::MAX)).map(|&(_, intent)| intent)
     }
 
     fn set(&mut self, account: Var, hold: Deadline, open: bool) {
@@ -42,8 +56,10 @@ impl Holds {
         }
     }
 
+    /// The holds alone.
     pub fn all(&self) -> impl Iterator<Item = Ordinal> {
-        self.by_account.values().flatten().map(|&(_, hold)| hold)
+        let all = self.by_account.iter().flat_map(|(&account, own)| own.iter().map(move |&(_, hold)| (account, hold)));
+        all.filter(|hold| !self.intents.contains(hold)).map(|(_, hold)| hold)
     }
 
     /// The earliest of each account, earliest first.

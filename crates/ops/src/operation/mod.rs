@@ -49,7 +49,7 @@ pub use self::{
 // the type that tells the second one's traits apart.
 table::operations! {
     writes {
-        0 "book" Book(Book) by Account => [0 Book(Bundle)];
+        0 "book" Book(Book) by Account => [0 Book(Bundle), 47 GiveUp(GiveUpBody)];
         1 "cancel" Cancel(Amend) by Account => [1 Cancel(Key), 14 CancelLegs(CancelLegsBody)];
         2 "confirm" Confirm(Amend as confirm::Confirm) by Account => [2 Confirm(Key)];
         3 "stock" Stock(Stock) by Operator => [3 Stock(StockBody)];
@@ -82,6 +82,10 @@ table::operations! {
         17 Pull by Gateway => [19 Pull(Box<crate::Pull>)];
         /// The same on behalf of an `amend`.
         31 OperatorPull by Operator => [41 OperatorPull(Box<crate::OperatorPull>)];
+        /// The first write of a `book` that changes suppliers, in the old booking's partition.
+        35 Intent by Account => [45 Intent(Box<IntentBody>)];
+        /// The last, there too.
+        36 Finish by Account => [46 Finish(FinishBody)];
     }
     reads {
         "read_pool" ReadPool;
@@ -173,7 +177,7 @@ impl Body {
     pub fn holds_unnamed_pools(&self) -> bool {
         match self {
             Body::Book(bundle) => !bundle.kept.is_empty(),
-            other => matches!(other, Body::Amend(_) | Body::Attest(_)),
+            other => matches!(other, Body::Amend(_) | Body::Attest(_) | Body::Finish(_)),
         }
     }
 

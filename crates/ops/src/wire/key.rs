@@ -25,14 +25,19 @@ fn parse_uuid(text: &str) -> Option<[u8; UUID_BYTES]> {
 impl Key {
     /// Fails if the text is empty or too long.
     pub fn new(text: &str) -> Option<Key> {
-        let mut bytes = [0; 1 + KEY_BYTES_MAX];
         if let Some(uuid) = parse_uuid(text) {
-            bytes[1..=UUID_BYTES].copy_from_slice(&uuid);
-        } else {
-            bytes[0] = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
-            bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
+            return Some(Key::of_uuid(uuid));
         }
+        let mut bytes = [0; 1 + KEY_BYTES_MAX];
+        bytes[0] = u8::try_from(text.len()).ok().filter(|&length| length > 0)?;
+        bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
         Some(Key(bytes))
+    }
+
+    pub(crate) fn of_uuid(uuid: [u8; UUID_BYTES]) -> Key {
+        let mut bytes = [0; 1 + KEY_BYTES_MAX];
+        bytes[1..=UUID_BYTES].copy_from_slice(&uuid);
+        Key(bytes)
     }
 
     #[inline]

@@ -97,6 +97,9 @@ impl Command {
 impl Body {
     /// The operation's digest, if every pool in it is a digest. `scratch` only saves an allocation.
     pub fn digest(&self, scratch: &mut Vec<u8>) -> Hash {
+        if let Body::GiveUp(body) = self {
+            return body.digest();
+        }
         scratch.clear();
         scratch.extend_from_slice(BODY_DOMAIN);
         self.append_digested(scratch);
@@ -106,9 +109,7 @@ impl Body {
     #[inline]
     fn append_digested(&self, bytes: &mut Vec<u8>) {
         match self {
-            Body::Book(bundle) if bundle.advice.is_some() || bundle.gives_up => {
-                append(bytes, &Body::Book(Bundle { advice: None, gives_up: false, ..bundle.clone() }))
-            }
+            Body::Book(bundle) if let Some(bare) = bundle.bare() => append(bytes, &Body::Book(bare)),
             Body::Amend(amend) if amend.bundle.advice.is_some() => {
                 let mut bare = amend.clone();
                 bare.bundle.advice = None;
@@ -121,19 +122,24 @@ impl Body {
     /// Replaces the contents of `digests` with the [`Body::digest`] of each, in less time.
     pub fn digest_each<'a>(bodies: impl Iterator<Item = &'a Body>, scratch: &mut Vec<u8>, digests: &mut Vec<Hash>) {
         let (mut bodies, mut bounds) = (bodies.peekable(), [0; SIDE_BY_SIDE + 1]);
+        let mut stated = Vec::new();
         digests.clear();
         while bodies.peek().is_some() {
             scratch.clear();
-            let write = |(end, body): (&mut usize, &Body)| {
+            let write = |((end, body), at): ((&mut usize, &Body), usize)| {
+                if let Body::GiveUp(body) = body {
+                    stated.push((at, body.digest()));
+                }
                 body.append_digested(scratch);
                 *end = scratch.len();
             };
-            let count = bounds[1..].iter_mut().zip(&mut bodies).map(write).count();
+            let count = bounds[1..].iter_mut().zip(&mut bodies).zip(digests.len()..).map(write).count();
             Hash::of_each(
                 BODY_DOMAIN,
                 bounds[..=count].windows(2).map(|bounds| &scratch[bounds[0]..bounds[1]]),
                 digests,
             );
         }
+        stated.into_iter().for_each(|(at, digest)| digests[at] = digest);
     }
 }

@@ -1,5 +1,7 @@
 //! A booking on the wire. Every validator decodes each one, so an ordinary one is small and needs no allocation.
 
+use std::num::NonZeroU64;
+
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_types::{Hash, LedgerId, Rules};
@@ -36,7 +38,7 @@ pub fn option_work(pools: usize, units: usize) -> usize {
 /// One option of one leg.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Choice {
-    /// It counts only the legs that aren't kept; see [`Bundle::leg_number`].
+    /// It counts only the legs that have a choice; see [`Bundle::leg_number`].
     pub leg: u8,
     pub ledger: LedgerId,
     /// How many of [`Bundle::pools`] are this option's.
@@ -65,6 +67,13 @@ pub struct Bundle {
     pub pools: List<PoolRef, 16>,
     /// The legs that it carries over, in order.
     pub kept: Vec<Keep>,
+    /// Those of them that also have a choice, as bits. It wants what the leg has, which only execution can tell. So its [`Want`] says no
+    /// more than whether those must be the same units. The rest is its gateway's guess, to pull by, and no part of the digest.
+    pub added: u8,
+    /// It is a replacement with no leg on some of its partition's ledgers.
+    pub names_some: bool,
+    /// The decision of a change of suppliers is refused from this time on. That is no part of the digest.
+    pub until_ms: Option<NonZeroU64>,
     /// See [`crate::OnRevoke::Leg`].
     pub revokes_by_leg: bool,
     /// In an [`crate::AmendBody`]: the only leg that it replaces. No rule of sale then applies.
@@ -96,6 +105,8 @@ const AMENDS: u8 = 4;
 const HAS_OFFERS: u8 = 8;
 const AMENDS_FROM: u8 = 16;
 const HAS_RULED_OUT: u8 = 32;
+/// Three fields follow the offers: `added`, `names_some` and `until_ms`.
+const CHANGES_TRIP: u8 = 64;
 
 impl BorshSerialize for Bundle {
     #[inline]
@@ -107,6 +118,7 @@ impl BorshSerialize for Bundle {
         let more = more | self.amended_leg.map_or(0, |_| AMENDS) | if self.offers.is_empty() { 0 } else { HAS_OFFERS };
         let more = more | self.amended_from.as_ref().map_or(0, |_| AMENDS_FROM);
         let more = more | if self.ruled_out().is_empty() { 0 } else { HAS_RULED_OUT };
+        let more = more | if self.changes_trip() { CHANGES_TRIP } else { 0 };
         let parts = traveler.map_or(0, |_| HAS_TRAVELER) | terms.as_ref().map_or(0, |_| HAS_TERMS);
         let parts = if more == 0 { parts } else { parts | HAS_MORE };
         let held = self.held_elsewhere();
@@ -123,6 +135,9 @@ impl BorshSerialize for Bundle {
         self.amended_leg.iter().try_for_each(|leg| leg.serialize(writer))?;
         self.amended_from.iter().try_for_each(|from| from.serialize(writer))?;
         (more & HAS_OFFERS != 0).then(|| self.offers.serialize(writer)).transpose()?;
+        (more & CHANGES_TRIP != 0)
+            .then(|| (self.added, self.names_some, self.until_ms).serialize(writer))
+            .transpose()?;
         advice.iter().try_for_each(|advice| advice.serialize(writer))?;
         (more & HAS_RULED_OUT != 0).then(|| self.ruled_out().serialize(writer)).transpose()?;
         held.iter().try_for_each(|held| held.serialize(writer))?;
@@ -159,6 +174,7 @@ impl Bundle {
         self.kept.clear();
         self.offers.clear();
         (self.revokes_by_leg, self.amended_leg, self.amended_from) = (false, None, None);
+        (self.added, self.names_some, self.until_ms) = (0, false, None);
         let more = if parts & HAS_MORE != 0 { self.read_more(reader)? } else { 0 };
         self.advice = (parts & HAS_ADVICE != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         if more & HAS_RULED_OUT != 0 {
@@ -191,7 +207,7 @@ impl Bundle {
     #[cold]
     fn read_more(&mut self, reader: &mut impl Read) -> io::Result<u8> {
         let more = u8::deserialize_reader(reader)?;
-        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS | AMENDS_FROM | HAS_RULED_OUT) != 0 {
+        if more & !(HAS_KEPT | REVOKES_BY_LEG | AMENDS | HAS_OFFERS | AMENDS_FROM | HAS_RULED_OUT | CHANGES_TRIP) != 0 {
             return Err(malformed("a booking has unknown parts"));
         }
         if more & HAS_KEPT != 0 {
@@ -203,10 +219,14 @@ impl Bundle {
         if more & HAS_OFFERS != 0 {
             self.offers = Vec::deserialize_reader(reader)?;
         }
+        if more & CHANGES_TRIP != 0 {
+            (self.added, self.names_some, self.until_ms) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         // Older rules tell by these fields that they can't decode it.
         if more == 0
             || (more & HAS_KEPT != 0 && self.kept.is_empty())
             || (more & HAS_OFFERS != 0 && self.offers.is_empty())
+            || (more & CHANGES_TRIP != 0 && !self.changes_trip())
         {
             Err(malformed("a booking has an empty part"))
         } else {
@@ -216,7 +236,73 @@ impl Bundle {
 
     /// The number that a client knows the leg of a [`Choice`] by.
     pub fn leg_number(&self, chosen: u8) -> u8 {
-        self.kept.iter().fold(chosen, |leg, keep| leg + u8::from(keep.leg <= leg))
+        self.kept.iter().fold(chosen, |leg, keep| leg + u8::from(keep.leg <= leg && !self.adds_to(keep.leg)))
+    }
+
+    #[inline]
+    fn changes_trip(&self) -> bool {
+        self.added != 0 || self.names_some || self.until_ms.is_some()
+    }
+
+    /// Whether the leg of this number is kept, and gets more pools.
+    pub fn adds_to(&self, leg: u8) -> bool {
+        self.added.checked_shr(leg.into()).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    /// The position of the choice that adds to the leg of this number.
+    pub fn addition_to(&self, leg: u8) -> Option<usize> {
+        self.choices.iter().position(|choice| self.adds_to(leg) && self.leg_number(choice.leg) == leg)
+    }
+
+    /// The number of its legs, with those that it keeps.
+    pub fn leg_count(&self) -> usize {
+        self.legs().count() + self.kept.iter().filter(|keep| !self.adds_to(keep.leg)).count()
+    }
+
+    /// Has each addition want what its leg `has` in one pool, if that is known.
+    pub fn fit_additions<'a>(&mut self, has: impl Fn(u8) -> Option<&'a Units>) {
+        for leg in 0..LEGS.most as u8 {
+            if let Some((at, units)) = self.addition_to(leg).zip(has(leg)) {
+                let want = &mut self.choices[at].want;
+                *want = if let Want::Lowest(_) = want {
+                    Want::Lowest(units.len() as u8)
+                } else {
+                    Want::Units(units.clone())
+                };
+            }
+        }
+    }
+
+    /// What the choice at this position wants, less its gateway's guess.
+    pub(crate) fn stated_want(&self, position: usize) -> Want {
+        let Choice { leg, want, .. } = &self.choices[position];
+        match want {
+            _ if !self.adds_to(self.leg_number(*leg)) => want.clone(),
+            Want::Lowest(_) => Want::Lowest(1),
+            Want::Same(_) | Want::Units(_) => Want::Same(1),
+        }
+    }
+
+    /// Without all that is no part of its digest, if it has any of that.
+    #[inline]
+    pub(crate) fn bare(&self) -> Option<Bundle> {
+        (self.advice.is_some() || self.gives_up || self.until_ms.is_some() || self.added != 0).then(|| {
+            let mut bare = Bundle { advice: None, gives_up: false, until_ms: None, ..self.clone() };
+            let added = (0..LEGS.most as u8).filter_map(|leg| self.addition_to(leg));
+            added.for_each(|at| bare.choices[at].want = self.stated_want(at));
+            bare
+        })
+    }
+
+    /// Whether each bit of `added` has a kept leg, and one option on that leg's ledger.
+    fn has_valid_additions(&self) -> bool {
+        let is_valid = |keep: &&Keep| {
+            let mut options = self.choices.iter().filter(|choice| self.leg_number(choice.leg) == keep.leg);
+            self.adds_to(keep.leg)
+                && options.next().is_some_and(|own| own.ledger == keep.ledger)
+                && options.next().is_none()
+        };
+        self.kept.iter().filter(is_valid).count() == self.added.count_ones() as usize
     }
 
     /// See [`crate::Grounds::caps`].
@@ -269,7 +355,8 @@ impl Bundle {
             named |= 1 << ledgers.iter().position(|&known| known == keep.ledger)?;
         }
         let is_valid = (self.kept.is_empty()
-            || (self.replaces.is_some() && Keep::are_valid(&self.kept, legs + self.kept.len())))
+            || (self.replaces.is_some() && Keep::are_valid(&self.kept, self.leg_count())))
+            && (self.added == 0 || self.has_valid_additions())
             && (self.hold_ms.0 == 0 || HOLD.allows(self.hold_ms.0 as usize))
             && self.advice.as_ref().is_none_or(|advice| advice.neighbours.len() <= self.choices.len())
             && self.assumed_rooms().is_none_or(|rooms| rooms.len() <= self.pools.len())
@@ -298,7 +385,10 @@ impl Form for Bundle {
         let ledgers = site.ledgers();
         (self.amended_leg.is_none() && self.amended_from.is_none())
             && self.has_valid_offers()
-            && self.named_ledgers(&ledgers) == Some((1 << ledgers.len()) - 1)
+            && self.named_ledgers(&ledgers).is_some_and(|named| match named == (1 << ledgers.len()) - 1 {
+                true => !self.names_some,
+                false => self.names_some && self.replaces.is_some() && named != 0,
+            })
     }
 
     fn is_known_to(&self, rules: Rules) -> bool {
@@ -307,6 +397,7 @@ impl Form for Bundle {
             && (rules.keeps_options_in_order() || self.ruled_out().is_empty())
             && (rules.gives_up_bookings() || !self.gives_up)
             && (rules.amends_only_from() || self.amended_from.is_none())
+            && (rules.changes_trips() || !self.changes_trip())
             && (rules.takes_offers() || self.offers.is_empty())
             && (rules.keeps_legs() || (self.kept.is_empty() && !self.revokes_by_leg))
     }

@@ -21,10 +21,11 @@ forms! {
 impl Keep {
     /// Checks the leg at `index`, which keeps the one numbered `from`.
     pub(super) fn check(book: &Book, index: usize, from: u8) -> Checked {
-        let Leg { pools, count, units, any_of, same_units, .. } = &book.legs[index];
+        let Leg { pools, add, count, units, any_of, same_units, .. } = &book.legs[index];
         let problems = [
             (book.replaces.is_none(), "goes only with replaces"),
-            (count.is_some() || !any_of.is_empty() || *same_units, "can't go with count, any_of or same_units"),
+            (count.is_some() || !any_of.is_empty(), "can't go with count or any_of"),
+            (*same_units && add.is_empty(), "can't go with same_units, unless it has add"),
             (usize::from(from) >= LEGS.most, "is no leg's number"),
             (book.legs[..index].iter().any(|earlier| earlier.keep == Some(from)), "names a leg that is kept already"),
         ];
@@ -32,6 +33,11 @@ impl Keep {
             return Err(OpError::invalid("keep", problem));
         }
         distinct_pools(pools, Limit { least: 0, ..OPTION_POOLS })?;
+        add.iter().enumerate().try_for_each(|(at, pool)| pool_name(format_args!("add[{at}]"), pool))?;
+        if distinct_pools(&[&pools[..], add].concat(), Limit { least: 0, ..OPTION_POOLS }).is_err() {
+            let most = OPTION_POOLS.most;
+            return Err(OpError::invalid("add", format_args!("must give the leg up to {most} different pools")));
+        }
         units.as_deref().map_or(Ok(()), super::check_units)
     }
 

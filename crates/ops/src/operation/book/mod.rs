@@ -1,8 +1,10 @@
 //! `book` takes every leg or none. This file has its JSON, and [`bundle`] its wire form.
 
 mod bundle;
+mod change;
 mod keep;
 mod offer;
+mod replaces;
 
 use chimera_types::LEDGERS_PER_PARTITION_MAX;
 use chimera_types::{Hash, LedgerId};
@@ -10,8 +12,10 @@ use serde_json::json;
 use smallvec::SmallVec;
 
 pub use self::bundle::*;
+pub use self::change::*;
 pub use self::keep::Keep;
 pub use self::offer::*;
+pub use self::replaces::*;
 use super::prelude::*;
 use crate::codec::Var;
 use crate::wire::{PoolRef, short_digest};
@@ -27,9 +31,10 @@ bodies! {
         /// Releases the units after this long, unless the booking is confirmed.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub hold_ms: Option<u64>,
-        /// The key of a booking in the same partition, which ends if and only if this one succeeds.
+        /// A booking that ends if and only if this one succeeds. If a new leg is on a ledger that its partition lacks, it only loses
+        /// the legs that aren't kept, and this one has only the new legs.
         #[serde(default, skip_serializing_if = "Option::is_none")]
-        pub replaces: Option<String>,
+        pub replaces: Option<Replaces>,
         /// 32 bytes, such as the hash of a quoted price. They are in the certificate, and in each ledger's feed.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
@@ -49,6 +54,10 @@ bodies! {
         /// keeps only those.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub keep: Option<u8>,
+        /// With `keep`: more pools for the leg, such as another night. It takes as many units of each as it has of its last pool, or
+        /// with `same_units` the same ones.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub add: Vec<String>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub pools: Vec<String>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -108,10 +117,23 @@ impl Book {
         let options = self.legs.iter().flat_map(Leg::options);
         options.map(|option| option_work(option.pools.len(), count(&option)) as u64).sum()
     }
+
+    /// The key of the booking that it replaces.
+    pub fn original(&self) -> Option<&String> {
+        self.replaces.as_ref().map(Replaces::key)
+    }
+
+    /// The partition that `replaces` names, if it does. That must have the ledger of each kept leg.
+    pub fn old_partition(&self, network: &Network) -> Result<Option<PartitionId>, OpError> {
+        let Some(name) = self.replaces.as_ref().and_then(Replaces::partition) else { return Ok(None) };
+        let old = |ledger| partition_named(network, "replaces.partition", name, ledger);
+        self.legs.iter().filter(|leg| leg.keep.is_some()).try_for_each(|leg| old(Some(&leg.ledger)).map(drop))?;
+        old(None).map(Some)
+    }
 }
 
 impl Leg {
-    /// A leg that is kept has none.
+    /// A leg that is kept has none but for what it adds, whose `count` is only a stand-in; see [`Bundle::added`].
     pub fn options(&self) -> impl Iterator<Item = OptionView<'_>> {
         let Leg { pools, count, units, any_of, same_units, .. } = self;
         let own = OptionView {
@@ -121,6 +143,8 @@ impl Leg {
             same_units: *same_units,
             offer: self.offer.as_deref(),
         };
+        let own =
+            if self.add.is_empty() { own } else { OptionView { pools: &self.add, count: Some(1), units: None, ..own } };
         let listed = any_of.iter().map(move |option| OptionView {
             pools: &option.pools,
             count: option.count,
@@ -128,12 +152,14 @@ impl Leg {
             same_units: *same_units || option.same_units,
             offer: option.offer.as_deref(),
         });
-        (any_of.is_empty() && self.keep.is_none()).then_some(own).into_iter().chain(listed)
+        (any_of.is_empty() && (self.keep.is_none() || !self.add.is_empty())).then_some(own).into_iter().chain(listed)
     }
 
     /// For one that isn't kept.
     pub(super) fn check_options(&self) -> Checked {
-        if self.any_of.is_empty() {
+        if !self.add.is_empty() {
+            return Err(OpError::invalid("add", "goes only with keep"));
+        } else if self.any_of.is_empty() {
             return self.options().try_for_each(check_option);
         }
         if !self.pools.is_empty() || self.count.is_some() || self.units.is_some() || self.offer.is_some() {
@@ -170,24 +196,36 @@ impl Json for Book {
         self.hold_ms.map_or(Ok(()), |ms| within("hold_ms", ms as usize, HOLD))?;
         within("legs", self.legs.len(), LEGS)?;
         let check = |index| check_leg(self, index).map_err(|error| error.within(format_args!("legs[{index}]")));
-        (0..self.legs.len()).try_for_each(check)
+        (0..self.legs.len()).try_for_each(check)?;
+        if self.changes_suppliers() { self.check_change() } else { Ok(()) }
     }
 
     fn constraints() -> Constraints {
         let leg = option_constraints().field("any_of", json!({"maxItems": OPTIONS.most}));
+        let leg = leg.field("add", pools(OPTION_POOLS));
         let leg = leg.field("keep", json!({"minimum": 0, "maximum": LEGS.most - 1})).any_of([
-            given(&["any_of"], &["pools", "count", "units", "keep", "offer"]),
-            given(&["pools", "count"], &["units", "any_of", "keep"]),
-            given(&["pools", "units"], &["count", "any_of", "keep"]),
+            given(&["any_of"], &["pools", "count", "units", "keep", "add", "offer"]),
+            given(&["pools", "count"], &["units", "any_of", "keep", "add"]),
+            given(&["pools", "units"], &["count", "any_of", "keep", "add"]),
             given(&["keep"], &["count", "any_of", "same_units"]),
+            given(&["keep", "add"], &["count", "any_of"]),
         ]);
         let keeps_none = json!({"properties": {"legs": {"items": given(&[], &["keep"])}}});
         let book = Constraints::default().field("legs", items(LEGS)).any_of([keeps_none, given(&["replaces"], &[])]);
+        let book = book.part("BookingIn", Constraints::default());
         book.part("Leg", leg).part("LegOption", option_constraints()).part("Offer", Offer::constraints())
     }
 
     fn partition(&self, network: &Network) -> Result<PartitionId, OpError> {
         let mut ledgers = leg_ledgers(self, network)?;
+        match self.old_partition(network)? {
+            Some(old) if !self.changes_suppliers() => return Ok(old),
+            Some(_) => {
+                ledgers =
+                    ledgers.iter().zip(&self.legs).filter(|(_, leg)| leg.keep.is_none()).map(|(id, _)| *id).collect()
+            }
+            None => {}
+        }
         ledgers.sort_unstable();
         ledgers.dedup();
         let too_many =
@@ -196,15 +234,18 @@ impl Json for Book {
     }
 
     fn pool_names(&mut self) -> impl Iterator<Item = &mut String> {
-        self.legs
-            .iter_mut()
-            .flat_map(|leg| leg.pools.iter_mut().chain(leg.any_of.iter_mut().flat_map(|option| &mut option.pools)))
+        self.legs.iter_mut().flat_map(|Leg { pools, add, any_of, .. }| {
+            pools.iter_mut().chain(add).chain(any_of.iter_mut().flat_map(|option| &mut option.pools))
+        })
     }
 }
 
 impl Write for Book {
     fn compile(&self, network: &Network, salt: Option<Salt>) -> Result<Body, OpError> {
+        let is_change = self.changes_suppliers();
         let traveler = match (&self.traveler, salt) {
+            (_, Some(salt)) if is_change => Some(self.change_digest(salt)),
+            (_, None) if is_change => return Err(OpError::invalid("replaces", "a change of suppliers has a salt")),
             (Some(traveler), Some(salt)) => Some(short_digest(&[b"chimera/1/traveler", &salt.0, traveler.as_bytes()])),
             (None, None) => None,
             _ => return Err(OpError::invalid("traveler", "a traveler and a salt go together")),
@@ -214,17 +255,22 @@ impl Write for Book {
             terms: self.terms.map(Box::new),
             gives_up: self.give_up,
             hold_ms: Var(self.hold_ms.unwrap_or(0)),
-            replaces: self.replaces.as_deref().map(wire_key).transpose()?.map(Box::new),
+            replaces: self.replaces.as_deref().filter(|_| !is_change).map(wire_key).transpose()?.map(Box::new),
             revokes_by_leg: self.on_revoke == Some(OnRevoke::Leg),
             ..Bundle::default()
         };
-        for ((leg, ledger), index) in self.legs.iter().zip(leg_ledgers(self, network)?).zip(0..) {
+        let ledgers = leg_ledgers(self, network)?;
+        let old = self.old_partition(network)?.filter(|_| !is_change);
+        bundle.names_some = old.is_some_and(|old| network.ledgers_of(old).iter().any(|own| !ledgers.contains(own)));
+        // The decision of a change has only the new legs.
+        let legs = self.legs.iter().zip(ledgers).filter(|(leg, _)| !is_change || leg.keep.is_none());
+        for ((leg, ledger), index) in legs.zip(0..) {
             if let Some(from) = leg.keep {
                 let units = leg.units.as_ref().map(|units| units.iter().copied().collect());
                 bundle.kept.push(Keep { leg: index, ledger, from, pools: digests(&leg.pools), units });
-            } else {
-                bundle.push_leg(index - bundle.kept.len() as u8, ledger, leg);
+                bundle.added |= u8::from(!leg.add.is_empty()) << index;
             }
+            bundle.push_leg(bundle.choices.last().map_or(0, |last| last.leg + 1), ledger, leg);
         }
         bundle.take_offers_of(&self.legs);
         Ok(Body::Book(bundle))

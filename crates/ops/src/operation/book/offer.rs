@@ -77,7 +77,8 @@ impl Quote {
         let mut offer =
             Offer { terms, expires_ms, cancel_until_ms, signer: secret.identity(), signature: Signature([0; 64]) };
         let legs = vec![Leg { offer: Some(offer.clone().into()), ..option }];
-        let alone = Operation::Book(Book { key, legs, hold_ms, replaces, ..Book::default() }).compile(network, None)?;
+        let alone = Operation::Book(Book { key, legs, hold_ms, replaces: replaces.map(Into::into), ..Book::default() })
+            .compile(network, None)?;
         let bundle = alone.body.bundle().expect("it is a booking");
         let digest = bundle.offer_digest((network, partition), (&account, &alone.key), (0, leg), &offer);
         offer.signature = network.scheme().sign(secret, &digest);
@@ -92,12 +93,15 @@ impl Bundle {
         self.offers.iter().find(|(at, _)| usize::from(*at) == position).map(|(_, offer)| offer)
     }
 
+    /// That of a leg with additions is for those too.
     pub fn offer_for_kept(&self, leg: u8) -> Option<&Offer> {
-        self.offer_at(self.choices.len() + self.kept.iter().position(|keep| keep.leg == leg)?)
+        let own = || Some(self.choices.len() + self.kept.iter().position(|keep| keep.leg == leg)?);
+        self.offer_at(self.addition_to(leg).or_else(own)?)
     }
 
     pub(super) fn take_offers_of(&mut self, legs: &[Leg]) {
-        let kept = legs.iter().filter(|leg| leg.keep.is_some()).map(|leg| leg.offer.as_deref());
+        let kept =
+            legs.iter().filter(|leg| leg.keep.is_some()).map(|leg| leg.offer.as_deref().filter(|_| leg.add.is_empty()));
         let all = legs.iter().flat_map(Leg::options).map(|option| option.offer).chain(kept);
         self.offers = all.zip(0..=u8::MAX).filter_map(|(offer, at)| Some((at, offer?.clone()))).collect();
     }
@@ -127,13 +131,16 @@ impl Bundle {
         let booking: (_, &[LedgerId], _, _, _, Var) =
             (network.domain(partition), &network.ledgers_of(partition), account, key, leg, self.hold_ms);
         let terms = (offer.terms, offer.expires_ms, offer.cancel_until_ms);
-        match self.options().nth(position) {
-            Some((choice, pools)) => Hash::of("chimera/4/offer", &(booking, terms, choice.ledger, pools, &choice.want)),
-            None => {
-                let keep = &self.kept[position - self.choices.len()];
-                let part = (keep.ledger, &self.replaces, keep.from, &keep.pools, &keep.units);
-                Hash::of("chimera/4/offer-to-keep", &(booking, terms, part))
+        let keep = self.kept.iter().find(|keep| keep.leg == self.leg_at(position));
+        let part = keep.map(|keep| (keep.ledger, &self.replaces, keep.from, &keep.pools, &keep.units));
+        match (self.options().nth(position), part) {
+            (Some((_, pools)), Some(part)) => {
+                Hash::of("chimera/6/offer-to-add", &(booking, terms, part, pools, self.stated_want(position)))
             }
+            (Some((choice, pools)), None) => {
+                Hash::of("chimera/4/offer", &(booking, terms, choice.ledger, pools, &choice.want))
+            }
+            (None, part) => Hash::of("chimera/4/offer-to-keep", &(booking, terms, part.expect("a position is valid"))),
         }
     }
 }

@@ -1,0 +1,123 @@
+//! A stay in `hotel` swaps its shuttle for a train, which is in `rail`.
+
+use chimera_ops::Outcome;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+const HOTELS: [&str; 4] = ["s0", "s1", "s2", "h"];
+
+/// The booking `stay` has a room and a shuttle. There is one seat.
+fn cluster_with_stay() -> Cluster {
+    let cluster = Cluster::start_apart();
+    for (token, ledger, pool) in [(HOTEL, "hotel", "room"), (HOTEL, "hotel", "shuttle"), (RAIL, "rail", "seat")] {
+        let stock =
+            json!({"op": "stock", "key": pool, "ledger": ledger, "pool": pool, "units": "0", "partition": ledger});
+        cluster.commit(token, &stock);
+    }
+    let legs = ["room", "shuttle"].map(|pool| json!({"ledger": "hotel", "pools": [pool], "count": 1}));
+    cluster.commit(ACCOUNT, &json!({"op": "book", "key": "stay", "legs": legs}));
+    cluster
+}
+
+fn swap(key: &str, seats: u32) -> Value {
+    json!({"op": "book", "key": key, "replaces": {"partition": "hotel", "booking": "stay"},
+        "legs": [{"ledger": "hotel", "keep": 0}, {"ledger": "rail", "pools": ["seat"], "count": seats}]})
+}
+
+/// Its state, and how many legs it has.
+fn stay(cluster: &Cluster, gateway: &str) -> (Value, usize) {
+    let read = json!({"op": "read_booking", "partition": "hotel", "booking": "stay", "wait_ms": 1_000});
+    let answer = cluster.post(gateway, ACCOUNT, &read);
+    (or_null(&answer, "/booking/state"), answer.booking.map_or(0, |booking| booking.holds.len()))
+}
+
+fn intents(cluster: &Cluster, gateway: &str) -> Vec<Value> {
+    let page = cluster.post(gateway, ACCOUNT, &json!({"op": "feed", "partition": "hotel"}));
+    page.changes.iter().flatten().filter_map(|change| Some(json!(change.intent.as_ref()?.state))).collect()
+}
+
+#[test]
+fn a_change_answers_with_both_certificates_and_a_refused_one_leaves_the_trip_as_it_was() {
+    let cluster = cluster_with_stay();
+    let bad = |change: Value| at(&cluster.send(&change), "/error/field");
+    assert_eq!(bad(with(swap("bad", 1), json!({"hold_ms": 1_000}))), "hold_ms");
+    assert_eq!(bad(with(swap("bad", 1), json!({"replaces": {"partition": "hotel"}}))), "replaces");
+    let elsewhere = json!({"replaces": {"partition": "nowhere", "booking": "stay"}});
+    assert_eq!(bad(with(swap("bad", 1), elsewhere)), "replaces.partition");
+    let unknown = json!({"replaces": {"partition": "hotel", "booking": "none"}});
+    let stray = cluster.send(&with(swap("stray", 1), unknown));
+    assert_eq!([at(&stray, "/partition"), at(&stray, "/reason")], ["hotel", "unknown_booking"]);
+    assert_eq!(intents(&cluster, "gateway"), [""; 0]);
+
+    assert_eq!(at(&cluster.send(&swap("many", 2)), "/reason"), "sold_out");
+    assert_eq!(at(&cluster.send(&with(swap("dropped", 1), json!({"give_up": true}))), "/reason"), "given_up");
+    let taken = json!({"op": "book", "key": "taken", "legs": [{"ledger": "rail", "pools": ["seat"], "count": 2}]});
+    cluster.send(&taken);
+    assert_eq!(at(&cluster.send(&swap("taken", 1)), "/error/code"), "key_reused");
+    assert_eq!(stay(&cluster, "gateway"), (json!("booked"), 2));
+
+    let changed = cluster.commit(ACCOUNT, &swap("train", 1));
+    assert_eq!([at(&changed, "/holds/0/pool"), at(&changed, "/replaced/holds/0/pool")], ["seat", "shuttle"]);
+    assert_eq!(stay(&cluster, "gateway"), (json!("booked"), 1));
+    let place = |outcome: &Outcome| Vec::from_iter(outcome.parts().map(|part| (part.height, part.holds.clone())));
+    assert_eq!(place(&cluster.commit(ACCOUNT, &swap("train", 1))), place(&changed));
+    assert_eq!(intents(&cluster, "gateway").last().unwrap(), "confirmed");
+}
+
+#[test]
+fn another_gateway_finishes_a_change_that_was_left_before_or_after_its_decision() {
+    for is_decided in [false, true] {
+        let mut cluster = cluster_with_stay();
+        cluster.stop("r");
+        let mut request = with(swap("train", 1), json!({"wait_ms": 500}));
+        eventually("the intent is open", || {
+            cluster.send(&request).error.is_none() && intents(&cluster, "gateway") == ["open"]
+        });
+        assert_eq!(stay(&cluster, "gateway").0, "pending");
+        if is_decided {
+            HOTELS.iter().for_each(|name| cluster.stop(name));
+            cluster.start_validator("r");
+            let read = json!({"op": "read_booking", "partition": "rail", "booking": "train"});
+            eventually("the train is booked", || or_null(&cluster.send(&read), "/booking/state") == "booked");
+            cluster.stop("gateway");
+            HOTELS.iter().for_each(|name| cluster.start_validator(name));
+        } else {
+            // The others would pass the decision on.
+            ["gateway"].iter().chain(&HOTELS).for_each(|name| cluster.stop(name));
+            cluster.start_validator("r");
+            HOTELS.iter().for_each(|name| cluster.start_validator(name));
+        }
+        cluster.start_gateway("other", |_| {});
+        cluster.await_ready("other");
+        eventually("it is finished", || stay(&cluster, "other").0 == "booked");
+        assert_eq!(stay(&cluster, "other").1, if is_decided { 1 } else { 2 });
+        request["wait_ms"] = Value::Null;
+        let repeat = cluster.post("other", ACCOUNT, &request);
+        assert_eq!(or_null(&repeat, "/reason"), if is_decided { Value::Null } else { json!("given_up") });
+        assert_eq!(intents(&cluster, "other"), ["open", if is_decided { "confirmed" } else { "cancelled" }]);
+    }
+}
+
+#[test]
+fn an_added_night_of_a_shared_pool_is_pulled_in_the_same_rooms() {
+    let cluster = Cluster::start();
+    cluster.stock("0-9");
+    let mut trip = bundle("trip");
+    trip["legs"][1] = json!({"ledger": "hotel", "pools": ["room"], "units": [6, 8]});
+    cluster.commit(ACCOUNT, &trip);
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "stock", "key": "s", "ledger": "hotel", "pool": "more", "units": "0-9", "partition": "hotel"}),
+    );
+    cluster.commit(
+        HOTEL,
+        &json!({"op": "set_rules", "key": "r", "ledger": "hotel", "pools": ["more"], "rules": {"shared": true}}),
+    );
+    let longer = json!({"op": "book", "key": "longer", "replaces": {"partition": SHARED, "booking": "trip"},
+        "legs": [{"ledger": "hotel", "keep": 1, "add": ["more"], "same_units": true}]});
+    assert_eq!(
+        at(&cluster.commit(ACCOUNT, &longer), "/holds/1"),
+        json!({"leg": 0, "ledger": "hotel", "pool": "more", "units": [6, 8]})
+    );
+}
