@@ -74,6 +74,17 @@ class Calls:
         old = self.prepare(self.trip(units=1))
         return Call([write("book", legs=old["legs"], replaces=old["key"])], holds(4, 1), self.account)
 
+    def add_night(self) -> Call:
+        old = self.prepare(self.trip())
+        legs = [{"ledger": "rail", "keep": 0}, {"ledger": "hotel", "keep": 1, "add": self.pools("hotel", 1)}]
+        return Call([write("book", legs=legs, replaces=old["key"])], holds(5, 1), self.account)
+
+    def change_suppliers(self) -> Call:
+        old = {"partition": PARTITION, "booking": self.prepare(self.trip())["key"]}
+        legs = [{"ledger": "hotel", "keep": 1}, {"ledger": "air", "pools": self.pools("air", 1, 40, "air"), "count": 1}]
+        change = write("book", legs=legs, replaces=old)
+        return Call([change], lambda outcome: holds(1, 1)(outcome) and holds(1, 1)(outcome["replaced"]), self.account)
+
     def same_units(self) -> Call:
         """Each night has lost other rooms, so few are free throughout."""
         trip = self.trip(nights=31, units=2_000)
