@@ -17,7 +17,7 @@ pub const IDLE_STEP: Duration = ms(250);
 // Convoys.
 
 /// A captain's beat doubles up to this while its voters are short of CPU.
-pub const BEAT_MAX: Duration = ms(100);
+pub const BEAT_MAX: Duration = ms(200);
 /// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator: at
 /// first, and at most.
 pub const LATE_FOR: [Duration; 2] = [ms(2_000), ms(60_000)];

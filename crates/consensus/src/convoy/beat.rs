@@ -42,7 +42,7 @@ impl Beat {
         }
         let least = *this.insert(this.map_or(excess, |least| least.min(excess)));
         // The baseline is bounded, so that no lasting overload becomes it. One lost packet counts only so much.
-        let late = (excess - least.min(last.unwrap_or(least)).min(BASELINE_MAX)).min(BEAT_MAX / 2);
+        let late = (excess - least.min(last.unwrap_or(least)).min(BASELINE_MAX)).min(BEAT_MAX / 4);
         let queue = self.queue(now);
         self.queue = (average(queue, late, if late > queue { CONVOYS_PER_AVERAGE } else { CONVOYS_PER_RECOVERY }), now);
     }
@@ -91,14 +91,15 @@ mod tests {
         assert!(after(beat, now, [400]) <= 24);
         assert_eq!(after(beat, now, [15; 50]), 12);
         assert_eq!(after(beat, now, [27; 30]), 48);
-        assert_eq!(after(beat, now, [80; 500]), 96);
+        assert_eq!(after(beat, now, [45; 500]), 96);
+        assert_eq!(after(beat, now, [80; 50]), 192);
         assert_eq!(after(beat, now, [15; 100]), 12);
     }
 
     #[test]
     fn a_queue_is_forgotten_after_a_rest() {
         let (beat, now) = (&mut Beat::default(), &mut Duration::default());
-        assert_eq!(after(beat, now, [200; 20]), 96);
+        assert_eq!(after(beat, now, [200; 20]), 192);
         assert_eq!(beat.length(SHORTEST, *now + QUEUE_LIFETIME), SHORTEST);
     }
 }

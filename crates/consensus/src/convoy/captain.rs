@@ -229,8 +229,10 @@ impl Captain {
         let mut cargo = cargo.into_iter().peekable();
         while let Some(first) = cargo.peek() {
             let (sent, first_vote) = (sent(), if first.block.is_some() { Kind::OneB } else { Kind::TwoA });
+            // Lists that are made again while voters are short of CPU only add to their queues.
+            let margin = MARGIN_MIN.max(2 * self.beat_length(own, turn.now));
             let patience =
-                (own.round_trip_max + MARGIN_MIN).max(3 * self.beat.usual()) * (1 << sent.attempt.saturating_sub(1));
+                (own.round_trip_max + margin).max(3 * self.beat.usual()) * (1 << sent.attempt.saturating_sub(1));
             // The clock keeps a restarted captain from using a number again.
             self.number = (self.number + 1).max(turn.now.wall_ms << 16);
             let (id, patience_ms) =

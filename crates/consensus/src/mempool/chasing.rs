@@ -31,7 +31,10 @@ impl Mempool {
         let offered_at = *item.offered_at.get_or_insert(now.saturating_sub(arrears));
         // At a fixed rate, the repeats of a backlog would grow with it, and bury a leader that is merely slow.
         let waited = now.saturating_sub(offered_at) * u32::from(route.heir.is_none());
-        let pause = (route.timeout / 2).max(waited.min(QUEUED_ENTRY_LIFETIME / 2));
+        // A follower sees a convoy's block only once that is decided.
+        let is_blind = cx.mine().is_empty() && cx.members.is_lent(&route.ballot);
+        let pause =
+            (if is_blind { route.timeout } else { route.timeout / 2 }).max(waited.min(QUEUED_ENTRY_LIFETIME / 2));
         item.offer_at = now + pause + item.repeat_delay(cx) + ORDERING_TIME_PER_BYTE * self.tracked_bytes as u32;
         item.was_dropped = false;
         let mut to: Vec<_> = [cx.members.leader(&route.ballot)].into_iter().chain(route.heir).collect();
