@@ -18,10 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Kind, PartitionId, Statement, byte_string};
 
-/// The time between a captain's convoys, with which shared partitions share their signatures, syncs and messages. It is off
-/// until the simulator runs the engine and the tests of real processes pass with it. `journal/convoy-engine.md` has what it
-/// gains, and what is left to do. All processes of a network must have the same.
-pub const BEAT: Option<std::time::Duration> = None;
+/// The least time between a captain's convoys, with which shared partitions share their signatures, syncs and messages.
+pub const BEAT: Option<std::time::Duration> = Some(std::time::Duration::from_millis(12));
 
 pub const PATH_HASHES_MAX: usize = 12;
 pub const LIST_LEAVES_MAX: usize = 1 << PATH_HASHES_MAX;
