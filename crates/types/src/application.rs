@@ -106,6 +106,8 @@ pub struct Concerns {
     pub prunes: bool,
     /// It sends another partition what a booking waits for. A validator can carry that only once it has the decision.
     pub is_urgent: bool,
+    /// It changes who may follow, which a validator heeds only once it has the decision.
+    pub changes_keys: bool,
     /// Some voters may lack the keys for [`Application::check_imports`].
     pub cites_partners: bool,
 }

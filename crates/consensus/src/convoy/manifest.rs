@@ -153,12 +153,18 @@ impl Manifest {
 
     /// A leaf's polka or decision, if each of its sets has a sum.
     pub fn quorum<'a>(&self, leaf: usize, kind: Kind, sum_of: impl Fn(SetId) -> Option<&'a Sum>) -> Option<Quorum> {
+        let quorum = self.partial_quorum(leaf, kind, sum_of);
+        Some(quorum).filter(|quorum| quorum.parts.len() == self.cargo[leaf].ballot.sets.len())
+    }
+
+    /// With a part for each of its sets that has one.
+    pub fn partial_quorum<'a>(&self, leaf: usize, kind: Kind, sum_of: impl Fn(SetId) -> Option<&'a Sum>) -> Quorum {
         let part = |&set: &SetId| {
             let (Sum { signers, signature, .. }, place) = (sum_of(set)?, self.lists[&set].place_of(leaf).clone());
             Some(Part { ledger: set.ledger, place, signers: signers.clone(), signature: *signature })
         };
-        let parts = self.cargo[leaf].ballot.sets.iter().map(part).collect::<Option<_>>()?;
-        Some(Quorum::of_parts(self.cargo[leaf].statement(kind), parts))
+        let parts = self.cargo[leaf].ballot.sets.iter().filter_map(part).collect();
+        Quorum::of_parts(self.cargo[leaf].statement(kind), parts)
     }
 }
 

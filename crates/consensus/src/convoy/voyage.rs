@@ -44,6 +44,8 @@ pub(super) struct Voyage {
     pub summing: Option<Summing>,
     is_loaded: Vec<bool>,
     rounds: Vec<Round>,
+    /// How many sums it had when it last looked for overlap assurance.
+    sums_shown: usize,
     /// When it must be advanced although nothing has come.
     pub deadline: Option<Duration>,
 }
@@ -69,6 +71,7 @@ impl Voyage {
             manifest,
             arrived_at: now,
             summing: None,
+            sums_shown: 0,
             deadline: Some(now),
         }
     }
@@ -162,7 +165,26 @@ impl Voyage {
             self.sign(turn, round);
             self.hand_over(turn, round);
         }
+        self.show_overlaps(turn);
         self.deadline = self.next_deadline(now.monotonic);
+    }
+
+    /// An aggregator sends only some sums of 2a votes once the others are overdue. Those may give overlap assurance.
+    fn show_overlaps(&mut self, turn: &mut Turn<impl Fleet>) {
+        let [polkas, decisions] = &self.rounds[..] else { return };
+        if std::mem::replace(&mut self.sums_shown, polkas.sums.len() + decisions.sums.len()) == self.sums_shown {
+            return;
+        }
+        for (leaf, cargo) in self.manifest.cargo.iter().enumerate() {
+            let heard = cargo.ballot.sets.iter().find_map(|set| decisions.sums.get(set));
+            if let Some(Heard { from, .. }) = heard.filter(|_| !self.has_sums(1, leaf) && self.has_sums(0, leaf)) {
+                let quorum = |round: &Round| {
+                    self.manifest.partial_quorum(leaf, round.kind, |set| round.sums.get(&set).map(|it| &it.sum))
+                };
+                let (quorums, now) = ([polkas, decisions].map(quorum), turn.now);
+                turn.change(cargo.partition, |replica| replica.take_overlap(*from, quorums, now));
+            }
+        }
     }
 
     /// Signs each of this validator's lists whose leaves it has all cast, and reports the others once they are overdue.

@@ -158,6 +158,7 @@ impl Application for Tape {
         }
         let concerns = Concerns {
             cites_partners: false,
+            changes_keys: false,
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
             is_urgent: has(|command| matches!(command, Command::Urgent(_))),

@@ -51,7 +51,7 @@ pub(crate) enum Offered {
 
 /// At the captain.
 impl<A: Application, D: Disk> Replica<A, D> {
-    pub(super) fn is_captain(&self) -> bool {
+    pub fn is_captain(&self) -> bool {
         facts!(self).is_captain()
     }
 
@@ -211,6 +211,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 if cargo.block.is_some()
                     && node.decision_can_wait()
                     && node.next_sets.is_empty()
+                    && !node.concerns.changes_keys
                     && !self.pacemaker.owes_block(first)
                     && self.cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
                     && !self.reader.is_recent(&self.cx) =>

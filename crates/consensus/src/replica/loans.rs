@@ -19,7 +19,7 @@ use crate::pacemaker::Conduct;
 use crate::placement::Placement;
 use crate::steps::deciding::deciding;
 use crate::steps::views::views;
-use crate::{Heartbeat, Now, Route};
+use crate::{Heartbeat, Now, Output, Route};
 
 /// What a replica keeps for the convoy engine.
 #[derive(Default)]
@@ -156,6 +156,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.members.set_loan(Some(Loan { term: ballot.term, captain }));
         self.lending.reign = reign;
         self.proposer.end_command();
+        // Thousands of idle ones must not each have a turn for it.
+        if !(self.cx.config.partition.is_opened() && self.is_dormant()) {
+            self.outbox.emit(Output::Changed);
+        }
         self.detector.watch(&self.cx, &[captain], &[captain]);
         self.detector.on_last_heartbeat(&captain);
         // Snapshots' and timeout votes still go by the partition's own route.
@@ -173,6 +177,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(crate) fn undecided_vote(&self) -> Option<Statement> {
         let (ledger, _) = self.cx.mine().split_first().filter(|_| self.is_lent())?;
         self.voter.last_one_b(*ledger).filter(|vote| vote.height > self.chain.committed()).cloned()
+    }
+
+    /// Verifies a polka and only some ledgers' decision, if one of those is connected to all the others.
+    pub(crate) fn take_overlap(&mut self, from: Identity, quorums: [Quorum; 2], now: Now) -> Option<()> {
+        let ballot = Some(&quorums[1].statement.ballot).filter(|ballot| facts!(self).is_current(ballot))?;
+        let connected = self.cx.members.placement(ballot).committee.anchors();
+        quorums[1].parts.iter().any(|part| connected.contains(&part.ledger)).then_some(())?;
+        self.set_clock(now);
+        self.cx.members.begin_message();
+        deciding!(self).on_quorums(from, &quorums);
+        Some(())
     }
 
     /// Verifies the last decision that came in a convoy, since a read, a peer or a stall needs it.

@@ -156,8 +156,8 @@ impl Gathering<'_> {
 
     /// Passes a polka or decision of `ledgers` on to subscribers and, from an aggregator, to its region.
     pub fn announce(&mut self, quorum: &Quorum, ledgers: &[LedgerId]) {
-        // A convoy's quorums have their own way.
-        if !quorum.parts.is_empty() && self.facts.is_lent() {
+        // A convoy's whole quorums have their own way.
+        if quorum.parts.len() == quorum.statement.ballot.sets.len() && self.facts.is_lent() {
             return;
         }
         let (Facts { cx, chain, overlay, followers, .. }, statement) = (self.facts, &quorum.statement);

@@ -81,7 +81,7 @@ impl Flags {
         if context.shared.drain.has_reached(Phase::Draining) && !may_just_go {
             context.replica.step_down();
         }
-        route.leads.store(context.replica.is_leader() && !may_just_go, Relaxed);
+        route.leads.store((context.replica.is_leader() || context.replica.is_captain()) && !may_just_go, Relaxed);
         // While solo, the blocks that it lacks may be a dark ledger's, which must not hold up the others' reads.
         let since_ms = self.behind_since_ms.unwrap_or(context.now_ms);
         self.behind_since_ms = (status.behind && status.joint).then_some(since_ms);

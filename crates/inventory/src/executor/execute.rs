@@ -530,8 +530,9 @@ impl Inventory {
         let block = Header { draft: draft.clone(), results: results.clone() }.hash();
 
         let cites_partners = unchecked.iter().any(Unchecked::cites_partners);
+        let (is_urgent, changes_keys) = (self.is_urgent(&place), self.changes_keys(&place));
         let concerns =
-            Concerns { prunes: self.has_pruned(&place), is_urgent: self.is_urgent(&place), cites_partners, ..concerns };
+            Concerns { prunes: self.has_pruned(&place), is_urgent, changes_keys, cites_partners, ..concerns };
         self.note_block(&place, draft, block);
         let frozen = making.as_ref().filter(|_| freezes).map(|making| self.freeze(draft.height, making.root()));
         let tree = self.history.recent.feeds_gateway().then_some(tree);

@@ -1,6 +1,8 @@
 //! Where a block stands among the others: moving the tracks to its parents, and keeping it under its hash. That is the
 //! same whether it is executed or mirrored.
 
+use std::sync::Arc;
+
 use chimera_types::{Draft, Hash, Link, Rules, ValidatorSet};
 
 use crate::inventory::{Executed, Inventory};
@@ -115,6 +117,11 @@ impl Inventory {
     pub(crate) fn is_urgent(&self, place: &Place) -> bool {
         let mut sides = place.parts.iter().map(|part| &self.sides[part.slot]);
         sides.any(|side| side.state.summary.v2.pulls.urgent_sends != side.start().summary.v2.pulls.urgent_sends)
+    }
+
+    pub(crate) fn changes_keys(&self, place: &Place) -> bool {
+        let mut sides = place.parts.iter().map(|part| &self.sides[part.slot]);
+        sides.any(|side| !Arc::ptr_eq(&side.state.summary.authority, &side.start().summary.authority))
     }
 
     /// Records a block in its sides once its effects are complete. A joint one then awaits its verdict.
