@@ -48,7 +48,7 @@ pub(crate) struct Credentials {
     /// Signed when it is first needed.
     introduction: Option<Message>,
     shown_to: BTreeSet<Identity>,
-    /// When a validator last told this archive how the chain stands, which it does only for those that it knows.
+    /// When a validator last told this follower how the chain stands, which it does only for those that it knows.
     pub news_at: Option<Duration>,
     /// How often validators have called it unknown since. Once or twice may only mean that one has restarted.
     refusals: u32,
@@ -73,16 +73,21 @@ impl Credentials {
         introduction.into_iter().chain(cx.config.permit.map(Message::Permit)).map(send).collect()
     }
 
-    /// Notes what a message shows of whether validators accept this archive.
+    /// Notes what a message shows of whether validators accept this follower.
     pub fn observe(&mut self, cx: &Context, from: &Identity, message: &Message) {
         match message {
-            _ if cx.config.permit.is_none() || cx.members.everyone().committee.index_of(from).is_none() => {}
+            _ if !cx.mine().is_empty() || cx.members.everyone().committee.index_of(from).is_none() => {}
             Message::Unknown => self.refusals = self.refusals.saturating_add(1),
             Message::Proposal(_) | Message::Heartbeat(_) | Message::Status(_) => {
                 (self.news_at, self.refusals) = (Some(cx.now.monotonic), 0)
             }
             _ => {}
         }
+    }
+
+    /// A follower stays awake then, since only that shows whether it is shut out.
+    pub fn are_in_doubt(&self) -> bool {
+        self.refusals > 0
     }
 
     pub fn are_refused(&self) -> bool {

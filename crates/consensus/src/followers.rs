@@ -29,6 +29,8 @@ pub(crate) struct Followers {
     sponsors: BTreeMap<Identity, (Vec<Identity>, Party)>,
     /// Those of them that have shown a permit.
     archives: BTreeMap<Identity, Permit>,
+    /// Those of them whose keys were no longer accepted at the last look.
+    lapsed: BTreeSet<Identity>,
     subscriptions: BTreeMap<Identity, Subscription>,
     /// The ledgers of which each has shown a rival handover on its present connection, where that stopped no bundles.
     disputes: BTreeMap<Identity, BTreeSet<LedgerId>>,
@@ -53,6 +55,13 @@ impl Followers {
     /// Those who have shown credentials that are still good.
     pub fn admitted(&self, app: &dyn Application) -> impl Iterator<Item = Identity> {
         self.sponsors.keys().copied().filter(|peer| self.party_of(app, peer).is_some())
+    }
+
+    /// Those whose credentials have ceased to be good since the last call.
+    pub fn take_lapsed(&mut self, app: &dyn Application) -> Vec<Identity> {
+        let lapsed = self.sponsors.keys().copied().filter(|peer| self.party_of(app, peer).is_none()).collect();
+        let known = std::mem::replace(&mut self.lapsed, lapsed);
+        self.lapsed.difference(&known).copied().collect()
     }
 
     /// Whether `peer` may be sent whole blocks, although it has no vote.

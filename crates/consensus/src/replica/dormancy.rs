@@ -95,7 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     || self.voter.votes(ledger).lock.is_none_or(|lock| lock.height <= self.decided(ledger).0))
         };
         cx.has_lookout
-            && !(self.has_work() || cx.has_convoys())
+            && !(self.has_work() || cx.has_convoys() || self.credentials.are_in_doubt())
             && (self.is_joint() || self.awaits_partner())
             && self.live_ledgers().all(is_calm)
             && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
@@ -211,6 +211,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.dormancy.sets = latest().collect();
             self.cx.members.everyone().members().filter(|member| *member != self.cx.me).collect()
         });
+        let digest = self.new_digest();
+        if digest.is_some() {
+            // They are sent nothing more, and a dormant one would take that for a quiet partition.
+            self.dormancy.lost.extend(self.followers.take_lapsed(&*self.app));
+        }
         Report {
             is_dormant: self.is_dormant(),
             follows: self.cx.mine().is_empty(),
@@ -219,7 +224,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             progress: self.headway(),
             delay: self.detector.sampled_delay(&self.cx).filter(|_| self.cx.config.partition.is_opened()),
             validators,
-            digest: self.new_digest().map(|digest| (digest, self.followers.admitted(&*self.app).collect())),
+            digest: digest.map(|digest| (digest, self.followers.admitted(&*self.app).collect())),
             lost: std::mem::take(&mut self.dormancy.lost),
         }
     }
