@@ -25,7 +25,7 @@ fn signed_by(net: &Net, outcome: &Value, names: &[&str]) -> Value {
         names.iter().map(|name| read_key(&net.path(&format!("net/keys/{name}.key"))).unwrap()).collect();
     let mut quorum: Quorum = serde_json::from_value(outcome["certificate"]["proof"]["quorums"][0].clone()).unwrap();
     let committee = Sets::new(network.clone(), partition).voters(&quorum.statement.ballot).unwrap();
-    quorum.signers = Signers::none(committee.members().len());
+    (quorum.signers, quorum.parts) = (Signers::none(committee.members().len()), Vec::new());
     secrets.iter().for_each(|secret| quorum.signers.insert(committee.index_of(&secret.identity()).unwrap()));
     let digest = quorum.statement.digest(&network, partition);
     let shares: Vec<_> = secrets.iter().map(|secret| secret.share(Scheme::Bls, &digest)).collect();
@@ -83,9 +83,14 @@ fn a_certificate_proves_exactly_its_outcome() {
     forge("/status", json!("refused"));
     forge("/partition", json!("air+hotel"));
     forge("/certificate", net.bundle("elsewhere", "air")["certificate"].clone());
-    let signers = "/certificate/proof/quorums/0/signers";
-    let bitmap = u8::from_str_radix(outcome.pointer(signers).unwrap().as_str().unwrap(), 16).unwrap();
-    (0..8).for_each(|bit| forge(signers, json!(format!("{:02x}", bitmap ^ (1 << bit)))));
+    // A convoy's quorum has a bitmap in each ledger's part.
+    let bitmaps = ["", "/parts/0", "/parts/1"].map(|part| format!("/certificate/proof/quorums/0{part}/signers"));
+    let bitmaps = Vec::from_iter(bitmaps.iter().filter_map(|at| Some((at, outcome.pointer(at)?.as_str()?))));
+    assert!(!bitmaps.is_empty());
+    for (signers, bitmap) in bitmaps {
+        let bitmap = u8::from_str_radix(bitmap, 16).unwrap();
+        (0..8).for_each(|bit| forge(signers, json!(format!("{:02x}", bitmap ^ (1 << bit)))));
+    }
     verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3", "rail-1"]), own).ok();
     // A true quorum of the hotel, with a true signature, but two short of rail's.
     verify(&signed_by(&net, &outcome, &["core-1", "core-2", "core-3"]), own).fails_with("too few");

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use chimera_consensus::Message;
-use chimera_net::{Event, Settings, Transport};
+use chimera_net::{Settings, Transport};
 use chimera_ops::Status;
 use chimera_types::encode;
 use serde_json::json;
@@ -48,10 +48,9 @@ fn a_lagging_partition_answers_behind_until_it_has_caught_up_and_the_others_go_o
             cluster.post("lagging", ACCOUNT, &latest);
             let mut events = Vec::new();
             (0..10).for_each(|_| endpoint.poll(Some(Duration::from_millis(5)), &mut events).unwrap());
-            for event in events.iter().filter(|event| matches!(event, Event::Frame(..))) {
-                for quorum in &proof.quorums {
-                    endpoint.send(event.peer(), encode(&Message::Quorum(quorum.clone())).into());
-                }
+            // A dormant gateway connects, but says nothing to the partition.
+            for quorum in &proof.quorums {
+                endpoint.send(secret("lagging").identity(), encode(&Message::Quorum(quorum.clone())).into());
             }
             or_null(&cluster.post("lagging", ACCOUNT, &op), "/error/code") == "behind"
         });
