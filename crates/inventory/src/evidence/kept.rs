@@ -61,14 +61,15 @@ impl Riddles {
             let Some(answered) = &amendment.answered else { continue };
             let (verdict, time_ms) = (&answered.made.verdict, answered.moment.0);
             let preempts = verdict.effect == Some(Effect::Preempted) || verdict.reason == Some(Reason::Preempted);
-            let effect = verdict.effect;
+            let (effect, has_released) = (verdict.effect, answered.legs != 0);
             let change = shown_by(body, verdict, answered.legs).map(|change| (time_ms, change));
             let (is_in_sequel, booking) = (answered.is_in_sequel, facts.of((account.into(), booking.to_string())));
             booking.is_preempted |= preempts;
             booking.is_preempted_in_sequel |= preempts && is_in_sequel;
             booking.changes.extend(change);
             booking.later.is_given_up |= effect == Some(Effect::AlreadyExpired);
-            if matches!(effect, Some(Effect::Confirmed | Effect::Extended)) {
+            // A finish also follows a booking that has ended meanwhile, but then releases nothing.
+            if has_released || matches!(effect, Some(Effect::Confirmed | Effect::Extended)) {
                 booking.later.note_use(time_ms);
             }
         }

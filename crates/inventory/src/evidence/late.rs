@@ -32,7 +32,7 @@ pub(super) fn name_in(book: &Book, (account, key): &Named) -> Option<Name> {
     book.summary.number_of(account).zip(Key::new(key)).map(|(account, key)| Name { account, key })
 }
 
-/// Shows `visit` the booking, the effect and the time of each cancel, confirmation and extension from `first` on.
+/// Shows `visit` the booking, the effect and the time of each of an account's operations on one, from `first` on.
 pub(super) fn visit_answers(records: &Records, first: Ordinal, mut visit: impl FnMut(Ordinal, Effect, u64)) {
     records.for_each_raw(first.min(records.len())..records.len(), |at, record| {
         if let Some(Role::Amendment(Some(booking))) = head_of(record).map(|head| head.role)
@@ -154,7 +154,8 @@ impl Facts {
         let Some(first) = first.filter(|_| !self.keys.is_empty()) else { return };
         let mut answered_ms = BTreeMap::new();
         visit_answers(records, first, |booking, effect, time_ms| {
-            if matches!(effect, Effect::Confirmed | Effect::Extended) {
+            use Effect::{Abandoned, Changed, Confirmed, Extended, Intended};
+            if matches!(effect, Confirmed | Extended | Intended | Changed | Abandoned) {
                 answered_ms.insert(booking, time_ms);
             }
         });
@@ -290,7 +291,7 @@ fn is_unjoined_link(records: &Records, first: Ordinal, last: Ordinal) -> bool {
     heads.any(|head| matches!(head.role, Role::Link(link) if link.original == link.replacement))
 }
 
-/// `answered_ms` is the time of its last confirmation or extension.
+/// `answered_ms` is the time of its last confirmation, extension or step of a change of suppliers.
 fn uses_of(records: &Records, booking: &Live, answered_ms: Option<u64>, since: impl Fn(u64) -> u64) -> Vec<Use> {
     let of = |time_ms, legs, is_open_replacement| Use { since_ms: since(time_ms), legs, is_open_replacement };
     let open = booking.partner(records, Ordinal::MAX).filter(|open| open.replaces(booking));

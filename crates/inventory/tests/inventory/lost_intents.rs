@@ -71,6 +71,32 @@ fn a_finished_change_stays_so_whichever_evidence_shows_it() {
 }
 
 #[test]
+fn late_evidence_releases_no_legs_of_a_change_that_has_failed_since() {
+    let (mut disaster, request) = (disaster(true), swap("b", "a"));
+    intend(&mut disaster.lost, &request);
+    let late = certificates([&finish(&mut disaster.lost, &request, true)]);
+    disaster.recover(&Vec::new());
+    intend(&mut disaster.kept, &request);
+    assert_eq!(finish(&mut disaster.kept, &request, false).effect, Some(Effect::Abandoned));
+    assert_eq!(disaster.recover(&late).named(), ["a"].into());
+    assert_eq!(booked(&mut disaster.kept), ["0", "0"]);
+}
+
+#[test]
+fn a_late_cancel_spares_the_legs_that_a_change_has_kept_since() {
+    for is_finished in [true, false] {
+        let (mut disaster, request) = (disaster(true), swap("b", "a"));
+        let late = papers(&lose_all(&mut disaster, [amend("cancel", "undo", "a")]), false);
+        disaster.recover(&Vec::new());
+        intend(&mut disaster.kept, &request);
+        is_finished.then(|| finish(&mut disaster.kept, &request, true));
+        assert_eq!(disaster.recover(&late).named(), ["a"].into());
+        assert_eq!(finish(&mut disaster.kept, &request, true).effect, Some(Effect::Changed));
+        assert_eq!(booked(&mut disaster.kept), ["0", ""]);
+    }
+}
+
+#[test]
 fn a_leg_that_was_revoked_alone_during_a_change_comes_back_so() {
     for is_booked in [true, false] {
         let (mut disaster, request) = (disaster(true), swap("b", "a"));
