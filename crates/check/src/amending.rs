@@ -164,12 +164,25 @@ fn check_leg(write: &Write, booking: &Write, leg: usize, report: &mut Report) {
     let (losses, [may_ms, must_ms]) = (booking.losses.as_deref(), booking.leg_revoked_ms(leg));
     let is_cancelled = own.iter().all(|hold| losses.is_some_and(|losses| losses.by(write.place).has(hold)));
     let may_be_gone = losses.and_then(|losses| losses.doubt_ms).map_or(may_ms, |ms| ms.min(may_ms)) <= write.known_ms;
+    let is_unseen = booking.moved_unseen_ms(leg) <= write.known_ms;
+    let has_pools = write.op.kept_pools.iter().all(|pool| own.iter().any(|hold| hold.pool == *pool));
+    let is_expected = write.op.expected.as_ref().is_none_or(|lots| {
+        lots.len() == own.len()
+            && own.iter().all(|hold| lots.iter().any(|lot| lot.pool == hold.pool && lot.units.0 == hold.set()))
+    });
     let (promise, is_right) = match (outcome.status, outcome.reason()) {
         (Status::Committed, _) => {
-            let is_as_it_was = own.iter().copied().eq(&outcome.holds) || booking.moved_unseen_ms(leg) <= write.known_ms;
-            (Promise::WholeBundles, !is_cancelled && write.sent_ms <= must_ms && (write.takes_units() || is_as_it_was))
+            let is_as_it_was = own.iter().copied().eq(&outcome.holds) || is_unseen;
+            let is_kept = |hold: &&Hold| !write.op.sells(hold);
+            let has_kept = has_pools && own.iter().copied().filter(is_kept).eq(outcome.holds.iter().filter(is_kept));
+            let fits = (write.takes_units() || is_as_it_was) && (is_unseen || (has_kept && is_expected));
+            (Promise::WholeBundles, !is_cancelled && write.sent_ms <= must_ms && fits)
         }
-        (_, "unknown_leg") => (Promise::JustifiedRefusals, is_cancelled || may_be_gone),
+        (_, "not_in_leg") => (Promise::JustifiedRefusals, is_unseen || !has_pools),
+        (_, "unknown_leg") => {
+            let may_differ = write.op.expected.is_some() && (is_unseen || !is_expected);
+            (Promise::JustifiedRefusals, is_cancelled || may_be_gone || may_differ)
+        }
         (_, "revoked") if outcome.leg.is_some() => (Promise::JustifiedRefusals, may_ms <= write.known_ms),
         _ => return,
     };
@@ -183,7 +196,7 @@ fn check_marks(writes: &[Write], report: &mut Report) {
     let is_relevant =
         |write: &Write| write.op.mark.is_some() || write.outcome.is_some_and(|own| own.reason() == "marked");
     let bookings = bookings_by_key(if writes.iter().any(is_relevant) { writes } else { &[] });
-    for write in writes.iter().filter(|write| matches!(write.op.op, Kind::Book | Kind::Cancel)) {
+    for write in writes.iter().filter(|write| matches!(write.op.op, Kind::Book | Kind::Cancel | Kind::Intent)) {
         let named = write.op.booking.as_deref().or(write.op.replaces.as_deref());
         let booking = named.and_then(|key| bookings.get(&(write.chain, key))).map(|&number| &writes[number]);
         let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
@@ -203,7 +216,12 @@ fn check_marks(writes: &[Write], report: &mut Report) {
         let is_right = match outcome.reason() {
             "marked" => legs.any(|leg| marks(leg).iter().any(Option::is_some)),
             _ if releases => {
-                legs.filter(was_there).filter(|&leg| is_permanent(leg)).all(|leg| marks(leg).contains(&None))
+                // A mark stops no change of suppliers that is under way.
+                let is_late =
+                    |leg| write.op.is_finish && of_leg(writes, booking, leg).any(|own| write.sent_ms <= own.known_ms);
+                legs.filter(was_there)
+                    .filter(|&leg| is_permanent(leg) && !is_late(leg))
+                    .all(|leg| marks(leg).contains(&None))
             }
             _ => continue,
         };

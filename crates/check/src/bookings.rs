@@ -236,7 +236,9 @@ impl<'a> Stories<'a> {
 
     fn may_have_lost_legs(&mut self, partition: Name, key: &'a str) -> bool {
         let made = self.story(partition, key).write.map(|number| &self.writes[number]);
-        made.is_none_or(|write| write.losses.is_some() || write.outcome.is_none())
+        let lacks_ledger =
+            |write: &Write| partition.ledgers().any(|own| write.op.legs.iter().all(|leg| leg.ledger != own));
+        made.is_none_or(|write| write.losses.is_some() || write.outcome.is_none() || lacks_ledger(write))
     }
 
     fn write(&mut self, number: usize) {
@@ -261,7 +263,7 @@ impl<'a> Stories<'a> {
                     self.hear_state(partition, key, state_in(op.op, outcome), by);
                     self.hear(partition, key, claim, by);
                 }
-                None if op.op == Kind::Book || outcome.reason() == "account_suspended" => {}
+                None if op.op == Kind::Book || op.is_finish || outcome.reason() == "account_suspended" => {}
                 None => self.report.cannot_judge("cancels and confirms with another reason or effect"),
             }
             match op.op {
@@ -510,6 +512,7 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         (Kind::Cancel, Status::Committed, "released")
         | (Kind::Confirm | Kind::Extend | Kind::Attest | Kind::Book, Status::Committed, _) => Claim::Live,
         (Kind::Extend, _, "max_hold_ms" | "offer_keys" | "too_complex") => Claim::Live,
+        (Kind::Intent, _, "unconfirmed" | "marked" | "cancel_until_ms" | "unknown_leg") => Claim::Live,
         (Kind::Amend, _, "cancelled") => Claim::Ended,
         (Kind::Amend, _, reason) if outcome.leg.is_some() || matches!(reason, "" | "unconfirmed") => Claim::Live,
         (
@@ -521,7 +524,7 @@ fn claim_of(kind: Kind, outcome: &Outcome) -> Option<Claim> {
         // It was an effect before it became a reason, and a key keeps its outcome.
         (Kind::Cancel, _, "preempted") => Claim::Absent,
         (_, Status::Refused, "expired" | "replaced" | "revoked") => Claim::Ended,
-        (Kind::Confirm | Kind::Extend | Kind::Attest, Status::Refused, "cancelled")
+        (Kind::Confirm | Kind::Extend | Kind::Attest | Kind::Intent, Status::Refused, "cancelled")
         | (_, Status::Refused, "unknown_booking") => Claim::NotLive,
         _ => return None,
     })

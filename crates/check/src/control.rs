@@ -4,6 +4,7 @@ use foldhash::HashMap;
 
 use crate::amending::{self, Notes};
 use crate::bookings::Fates;
+use crate::changing::MARGIN_MS;
 use crate::json::{Hold, Kind, Offer, Request, Units, Wanted};
 use crate::keeping;
 use crate::keys::{Write, bookings_by_key};
@@ -31,10 +32,8 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let Some(outcome) = write.outcome else { continue };
         let is_past =
             |until_ms: Option<u64>| until_ms.zip(outcome.time_ms).map(|(until_ms, now_ms)| until_ms <= now_ms);
-        for hold in outcome
-            .holds
-            .iter()
-            .filter(|hold| !(closures.is_empty() && rules.is_empty()) && write.op.keep(hold.leg).is_none())
+        for hold in
+            outcome.holds.iter().filter(|hold| !(closures.is_empty() && rules.is_empty()) && write.op.sells(hold))
         {
             let pool = (hold.ledger, hold.pool);
             let pools =
@@ -52,10 +51,16 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
             };
             // A replacement may keep a unit that was closed while its original had it.
             let had = |unit: &u16| {
-                let mut before = write.amends.iter().flat_map(|&booking| writes[booking].holds_before(write.place));
+                let mut before = write
+                    .amends
+                    .or(write.kept_from)
+                    .into_iter()
+                    .flat_map(|booking| writes[booking].holds_before(write.place));
                 before.any(|old| old.pool == hold.pool && old.units.contains(unit))
             };
-            let is_allowed = (write.op.replaces.is_some() || hold.units.iter().all(|unit| is_open(unit) || had(unit)))
+            let may_be_its_own =
+                write.op.replaces.is_some() && (write.op.keep(hold.leg).is_none() || write.kept_from.is_none());
+            let is_allowed = (may_be_its_own || hold.units.iter().all(|unit| is_open(unit) || had(unit)))
                 && (write.op.op == Kind::Amend || rules.between(pool, write.span()).any(allows));
             report.require(Promise::OperatorControl, is_allowed, write.line, || {
                 format!("{:?} takes a closed unit of {}, or breaks its rules", write.op.key, hold.pool)
@@ -102,14 +107,16 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let booking = write.op.booking.as_deref().or(write.op.replaces.as_deref());
         let booking = booking
             .and_then(|key| bookings.get(&(write.chain, key)))
-            .filter(|_| matches!(write.op.op, Kind::Book | Kind::Cancel));
+            .filter(|_| matches!(write.op.op, Kind::Book | Kind::Cancel | Kind::Intent));
         let Some((booking, outcome)) = booking.map(|&number| &writes[number]).zip(write.outcome) else { continue };
         // A held replacement can be confirmed until it expires.
         let Some(now_ms) = outcome.expires_ms.map(|end_ms| end_ms.saturating_sub(1)).or(outcome.time_ms) else {
             continue;
         };
+        let now_ms = now_ms + if write.op.op == Kind::Intent { MARGIN_MS } else { 0 };
         let is_past = |until_ms: Option<u64>| until_ms.is_some_and(|until_ms| until_ms <= now_ms);
-        let mut deadlines = keeping::given_up(write, booking).flat_map(|leg| {
+        let is_released = |leg: &usize| !write.op.is_finish || outcome.released.iter().any(|hold| hold.leg == *leg);
+        let mut deadlines = keeping::given_up(write, booking).filter(is_released).flat_map(|leg| {
             let Notes { may_be_waived, may_bind, .. } =
                 amending::notes(writes, (booking, leg), write.place, write.known_ms);
             let pools = keeping::deadlines(writes, rules, booking, leg).unwrap_or_else(|| vec![vec![None, Some(0)]]);
@@ -121,7 +128,7 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
         let is_right = match outcome.reason() {
             "cancel_until_ms" => deadlines.any(|possible| possible.contains(&true)),
-            _ if releases && booking.op.hold_ms.is_none() && booking.losses.is_none() => {
+            _ if releases && booking.op.hold_ms.is_none() && (booking.losses.is_none() || write.op.is_finish) => {
                 deadlines.all(|possible| possible.contains(&false))
             }
             _ => continue,

@@ -52,7 +52,7 @@ pub fn mark(writes: &mut [Write]) {
 pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     for (write, hold) in pairs(writes).into_iter().map(|(extension, hold)| (&writes[extension], &writes[hold])) {
         let Some((outcome, hold_ms)) = write.outcome.zip(write.op.hold_ms) else { continue };
-        let sold = || hold.holds().iter().filter(|held| hold.op.keep(held.leg).is_none());
+        let sold = || hold.holds().iter().filter(|held| hold.op.sells(held));
         // For each of the hold's pools, whether it may bar the extension, or else may not.
         let is_kept_on_offer =
             hold.holds().iter().any(|held| hold.op.keep(held.leg).is_some_and(|keep| keep.offer.is_some()));

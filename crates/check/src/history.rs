@@ -112,6 +112,7 @@ enum Entry {
     Attempt(Attempt),
     Read(Read),
     Reads(Vec<Read>),
+    Several(Vec<Entry>),
     Unsound(&'static str),
     Unjudged(&'static str),
     Nothing,
@@ -143,6 +144,7 @@ impl History {
             Entry::Attempt(attempt) => self.attempts.push(attempt),
             Entry::Read(read) => self.reads.push(read),
             Entry::Reads(reads) => self.reads.extend(reads),
+            Entry::Several(entries) => entries.into_iter().for_each(|entry| self.add(line, entry)),
             Entry::Unsound(why) => self.remarks.require(Promise::SoundAnswers, false, line, || why.into()),
             Entry::Unjudged(why) => self.remarks.cannot_judge(why),
             Entry::Nothing => {}
@@ -162,8 +164,15 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
             return Ok([entry, Entry::Nothing]);
         }
     };
-    let flaw = flaw(&line);
     line.op.complete();
+    Ok(match crate::changing::split(&mut line) {
+        Some(old) => [line, old].map(|line| Entry::Several(entries(number, line).into())),
+        None => entries(number, line),
+    })
+}
+
+fn entries(number: usize, mut line: Line) -> [Entry; 2] {
+    let flaw = flaw(&line);
     qualify_keys(&mut line);
     let entry = match line.op.op {
         Kind::Other => Entry::Unjudged(OTHER_OPERATIONS),
@@ -171,7 +180,7 @@ fn parse(number: usize, text: &[u8]) -> Result<[Entry; 2]> {
         kind if kind.is_read() => read(number, line).map_or(Entry::Nothing, Entry::Read),
         _ => Entry::Attempt(attempt(number, line, flaw.is_none())),
     };
-    Ok([entry, flaw.map_or(Entry::Nothing, Entry::Unsound)])
+    [entry, flaw.map_or(Entry::Nothing, Entry::Unsound)]
 }
 
 /// Keys are unique only within an account, so a line that names its account gets that name in front of each.
@@ -191,7 +200,8 @@ fn qualify_keys(Line { op, outcome, account, signer, .. }: &mut Line) {
     }
     for change in outcome.iter_mut().flat_map(|outcome| outcome.changes.iter_mut().flatten()) {
         change.qualifier = change.account.as_str().len() + 1;
-        [&mut change.booking].into_iter().chain(&mut change.replaced_by).for_each(|key| qualify(change.account, key));
+        let others = change.replaced_by.iter_mut().chain(change.intent.iter_mut().map(|intent| &mut intent.key));
+        [&mut change.booking].into_iter().chain(others).for_each(|key| qualify(change.account, key));
     }
 }
 

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, de};
 
+use crate::changing::OldTrip;
 use crate::name::{Name, Token};
 use crate::rules::GivenRules;
 
@@ -25,7 +26,7 @@ pub struct Line {
     pub signer: Option<Name>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Book,
@@ -55,6 +56,10 @@ pub enum Kind {
     ReadAccount,
     Search,
     Feed,
+    /// A [change of suppliers](crate::changing) that its old partition has refused.
+    #[serde(skip)]
+    Intent,
+    #[default]
     #[serde(other)]
     Other,
 }
@@ -68,7 +73,7 @@ impl Kind {
     }
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 pub struct Request {
     pub op: Kind,
     #[serde(default)]
@@ -78,7 +83,18 @@ pub struct Request {
     #[serde(default)]
     pub legs: Box<[Leg]>,
     pub hold_ms: Option<u64>,
+    /// These two are filled in from `original`.
+    #[serde(skip)]
     pub replaces: Option<Box<str>>,
+    #[serde(skip)]
+    pub replaces_in: Option<Name>,
+    #[serde(rename = "replaces")]
+    original: Option<Original>,
+    /// It books the new legs of a [change of suppliers](crate::changing), or else releases the old ones.
+    #[serde(skip)]
+    pub old_trip: Option<Box<OldTrip>>,
+    #[serde(skip)]
+    pub is_finish: bool,
     on_revoke: Option<Name>,
     #[serde(default)]
     pub give_up: bool,
@@ -102,7 +118,16 @@ pub struct Request {
     #[serde(default)]
     pub create: bool,
     pub page: Option<u32>,
+    /// Where a move begins, and what an amendment expects its leg to have. They are filled in from `source`.
+    #[serde(skip)]
     pub from: Option<Name>,
+    #[serde(skip)]
+    pub expected: Option<Box<[Lot]>>,
+    #[serde(rename = "from")]
+    source: Option<Source>,
+    /// The pools whose units stay in a leg that is amended.
+    #[serde(default, rename = "keep")]
+    pub kept_pools: Box<[Name]>,
     /// Where a move goes. Like an amendment's `legs`, it is filled in from `target`.
     #[serde(skip)]
     pub to: Option<Name>,
@@ -141,9 +166,40 @@ enum Target {
     Units(Box<WrittenLeg>),
 }
 
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+enum Source {
+    Partition(Name),
+    Units(Box<[Lot]>),
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+enum Original {
+    Key(Box<str>),
+    Placed { partition: Name, booking: Box<str> },
+}
+
 impl Request {
+    /// An operation on a booking.
+    pub fn about(op: Kind, key: String, partition: Name, booking: Box<str>, legs: Box<[Leg]>) -> Request {
+        Request { op, key: key.into(), partition, booking: Some(booking), legs, ..Request::default() }
+    }
+
     /// An amendment that moves its leg gets that among its `legs`, after as many empty ones as its number says.
     pub fn complete(&mut self) {
+        match self.original.take() {
+            Some(Original::Key(key)) => self.replaces = Some(key),
+            Some(Original::Placed { partition, booking }) => {
+                (self.replaces, self.replaces_in) = (Some(booking), Some(Name::partition_of(partition.ledgers())))
+            }
+            None => {}
+        }
+        match self.source.take() {
+            Some(Source::Partition(name)) => self.from = Some(name),
+            Some(Source::Units(lots)) => self.expected = Some(lots),
+            None => {}
+        }
         match self.target.take() {
             Some(Target::Partition(name)) => self.to = Some(name),
             Some(Target::Units(leg)) => {
@@ -170,7 +226,7 @@ impl Request {
             standing,
             flags,
             (self.partner, &self.partners, &self.charter),
-            (self.leg, self.waive, &self.mark),
+            (self.leg, self.waive, &self.mark, &self.kept_pools, &self.expected, &self.old_trip),
         )
     }
 
@@ -187,6 +243,11 @@ impl Request {
     /// What the leg with this number keeps, unless it is a new sale.
     pub fn keep(&self, leg: usize) -> Option<&Keep> {
         self.legs.get(leg)?.keep.as_deref()
+    }
+
+    /// Whether one of its holds is a new sale, and not carried over.
+    pub fn sells(&self, hold: &Hold) -> bool {
+        self.keep(hold.leg).is_none_or(|keep| keep.add.contains(&hold.pool)) && !self.kept_pools.contains(&hold.pool)
     }
 
     /// Whether an answer shows the `terms` that this booking has.
@@ -214,9 +275,10 @@ impl Request {
     pub fn chain(&self) -> Chain {
         let own = |partition| Chain { partition, ledger: Some(self.ledger) };
         match self.op {
+            Kind::Book if let Some(partition) = self.replaces_in => Chain::joint(partition),
             Kind::Book => Chain::joint(Name::partition_of(self.legs.iter().map(|leg| leg.ledger))),
             Kind::Cancel | Kind::Confirm | Kind::Extend | Kind::Amend | Kind::Feed => Chain::joint(self.partition),
-            Kind::Attest | Kind::Statement => Chain::joint(self.partition),
+            Kind::Attest | Kind::Statement | Kind::Intent => Chain::joint(self.partition),
             Kind::ReadBooking | Kind::ListBookings | Kind::ReadAccount => Chain::joint(self.partition),
             Kind::Move | Kind::Withdraw | Kind::ReadPool | Kind::Search => own(self.from.unwrap_or(self.partition)),
             Kind::Revoke if self.booking.is_some() => own(self.partition),
@@ -261,9 +323,12 @@ impl PartialEq for Leg {
     }
 }
 
-/// A leg of the replaced booking, or only some of its pools or units.
+/// A leg of the replaced booking, or only some of its pools or units, and any pools that it gains.
 #[derive(Debug, PartialEq)]
 pub struct Keep {
+    pub add: Box<[Name]>,
+    pub same_units: bool,
+    /// That of the added pools, if there are any.
     pub offer: Option<Box<Offer>>,
     pub from: usize,
     pub pools: Box<[Name]>,
@@ -320,6 +385,8 @@ struct WrittenLeg {
     #[serde(default)]
     ledger: Name,
     keep: Option<usize>,
+    #[serde(default)]
+    add: Box<[Name]>,
     any_of: Option<Box<[Wanted]>>,
     #[serde(default)]
     pools: Box<[Name]>,
@@ -330,9 +397,12 @@ struct WrittenLeg {
 }
 
 impl From<WrittenLeg> for Leg {
-    fn from(WrittenLeg { ledger, keep, any_of, pools, count, units, same_units, offer }: WrittenLeg) -> Self {
+    fn from(WrittenLeg { ledger, keep, add, any_of, pools, count, units, same_units, offer }: WrittenLeg) -> Self {
         if let Some(from) = keep {
-            return Self { ledger, keep: Some(Box::new(Keep { from, pools, units, offer })), ..Self::default() };
+            let added = Wanted { pools: add.clone(), count: None, units: None, same_units, offer: offer.clone() };
+            let options = Some(added).filter(|_| !add.is_empty()).into_iter().collect();
+            let keep = Some(Box::new(Keep { from, pools, units, add, same_units, offer }));
+            return Self { ledger, options, keep, number: None };
         }
         let mut options = any_of.unwrap_or_else(|| Box::new([Wanted { pools, count, units, same_units, offer }]));
         options.iter_mut().for_each(|option| option.same_units |= same_units);
@@ -340,17 +410,18 @@ impl From<WrittenLeg> for Leg {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Committed,
     Refused,
+    #[default]
     Pending,
     Error,
     Ok,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 pub struct Outcome {
     pub status: Status,
     pub key: Option<Box<str>>,
@@ -363,6 +434,10 @@ pub struct Outcome {
     /// What a move of `all` moved. Reading turns these into `holds`.
     #[serde(default)]
     pub moved: Box<[Lot]>,
+    /// That of a change's old partition. Reading turns its `holds` into `released`.
+    pub replaced: Option<Box<Outcome>>,
+    #[serde(skip)]
+    pub released: Box<[Hold]>,
     pub pages: Option<u32>,
     pub reason: Option<Name>,
     pub leg: Option<usize>,
@@ -401,7 +476,7 @@ impl Outcome {
     /// What a repeated key must get again.
     pub fn result(&self) -> impl PartialEq {
         let verdict = (self.status, self.reason, self.leg, self.effect, self.expires_ms);
-        (verdict, self.height, self.index, &self.holds, &self.statement)
+        (verdict, self.height, self.index, &self.holds, &self.released, &self.statement)
     }
 
     pub fn is_overlap(&self) -> bool {
@@ -417,7 +492,7 @@ impl Outcome {
     }
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Failure {
     pub code: Name,
 }
@@ -498,6 +573,7 @@ pub struct Change {
     pub replaced_by: Option<Box<str>>,
     pub revoked_by: Option<Name>,
     pub amended: Option<LegNote>,
+    pub intent: Option<IntentNote>,
     pub extended_to_ms: Option<u64>,
     pub reason: Option<Box<str>>,
     #[serde(default)]
@@ -507,10 +583,18 @@ pub struct Change {
     pub qualifier: usize,
 }
 
+/// A step of a change of suppliers, which leaves the booking as it is.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct IntentNote {
+    pub key: Box<str>,
+    pub state: Name,
+    pub expires_ms: u64,
+}
+
 impl Change {
     /// Whether its booking enters the state, and wasn't in it already.
     pub fn is_step(&self) -> bool {
-        self.released.is_none() && self.amended.is_none() && self.extended_to_ms.is_none()
+        self.released.is_none() && self.amended.is_none() && self.extended_to_ms.is_none() && self.intent.is_none()
     }
 }
 

@@ -4,8 +4,9 @@ use foldhash::HashMap;
 
 use crate::control::offers_taken;
 use crate::history::Attempt;
-use crate::json::{Hold, Keep, Kind, Leg, Request, Units, Wanted};
+use crate::json::{Hold, Keep, Kind, Leg, Offer, Request, Units, Wanted};
 use crate::keys::{Legs, Write, bookings_by_key};
+use crate::legs::gives;
 use crate::report::{Promise, Report};
 use crate::rulebook::Rulebook;
 use crate::rules::Rules;
@@ -61,12 +62,8 @@ fn pairs(writes: &[Write]) -> Vec<(usize, usize)> {
     pairs
 }
 
-pub fn mark_first_sales(writes: &mut [Write]) {
+pub fn mark(writes: &mut [Write]) {
     for (number, original) in pairs(writes) {
-        let (op, old) = (writes[number].op, &writes[original]);
-        let sale =
-            |from| if old.op.keep(from).is_some() { *old.first_sales.get(from)? } else { Some((original, from)) };
-        writes[number].first_sales = (0..op.legs.len()).map(|leg| sale(op.keep(leg)?.from)).collect();
         writes[number].kept_from = Some(original);
     }
 }
@@ -75,20 +72,44 @@ pub fn mark_first_sales(writes: &mut [Write]) {
 /// lacks that sale.
 pub fn deadlines(writes: &[Write], rules: &Rulebook, booking: &Write, leg: usize) -> Option<Vec<Vec<Option<u64>>>> {
     let earlier = |(write, leg): &(&Write, usize)| Some((&writes[write.kept_from?], write.op.keep(*leg)?.from));
-    let mut keepers = std::iter::successors(Some((booking, leg)), earlier).take(writes.len());
-    if let Some(until_ms) = keepers.find_map(|(write, leg)| write.op.keep(leg)?.offer.as_ref()?.cancel_until_ms) {
-        return Some(vec![vec![Some(until_ms)]]);
+    let keepers = std::iter::successors(Some((booking, leg)), earlier).take(writes.len());
+    let mut all = Vec::new();
+    for (sale, leg) in keepers {
+        let keep = sale.op.keep(leg);
+        if let Some(until_ms) = keep.and_then(Keep::own_offer).and_then(|offer| offer.cancel_until_ms) {
+            all.push(vec![Some(until_ms)]);
+            return Some(all);
+        }
+        let of = |hold: &Hold| {
+            let offered = offers_taken(sale, hold).map(|offer| offer.and_then(|offer| offer.cancel_until_ms));
+            let possible = || rules.between((hold.ledger, hold.pool), sale.span());
+            offered.flat_map(|offered| possible().map(move |rules| offered.or(rules.cancel_until_ms))).collect()
+        };
+        all.extend(sale.holds().iter().filter(|hold| hold.leg == leg && sale.op.sells(hold)).map(of));
+        if keep.is_none() {
+            return Some(all);
+        }
     }
-    let (sale, leg) = match booking.op.keep(leg) {
-        Some(_) => booking.first_sales.get(leg)?.map(|(sale, leg)| (&writes[sale], leg))?,
-        None => (booking, leg),
-    };
-    let of = |hold: &Hold| {
-        let offered = offers_taken(sale, hold).map(|offer| offer.and_then(|offer| offer.cancel_until_ms));
-        let possible = || rules.between((hold.ledger, hold.pool), sale.span());
-        offered.flat_map(|offered| possible().map(move |rules| offered.or(rules.cancel_until_ms))).collect()
-    };
-    Some(sale.holds().iter().filter(|hold| hold.leg == leg).map(of).collect())
+    None
+}
+
+impl Keep {
+    /// The offer for what is kept, and not for what is added.
+    fn own_offer(&self) -> Option<&Offer> {
+        self.offer.as_deref().filter(|_| self.add.is_empty())
+    }
+}
+
+/// What a kept leg asks for besides: as many units of each added pool as it keeps of its last. Nothing if it adds none, or the
+/// history doesn't show that count.
+pub fn addition(writes: &[Write], write: &Write, leg: usize) -> Option<Wanted> {
+    let (keep, original) = (write.op.keep(leg).filter(|keep| !keep.add.is_empty())?, &writes[write.kept_from?]);
+    let last = original.holds_before(write.place).filter(|hold| has_pool(keep, hold)).last()?;
+    let units = keep.units.clone().unwrap_or_else(|| Units(last.set()));
+    let (count, units) = if keep.same_units { (None, Some(units)) } else { (Some(units.0.len()), None) };
+    let wanted =
+        Wanted { pools: keep.add.clone(), count, units, same_units: keep.same_units, offer: keep.offer.clone() };
+    (write.known_ms < original.moved_unseen_ms(keep.from)).then_some(wanted)
 }
 
 /// The legs of a booking of which a cancel or a replacement gives up any part.
@@ -109,14 +130,15 @@ fn has_pool(keep: &Keep, hold: &Hold) -> bool {
 
 pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     for (write, original) in pairs(writes).into_iter().map(|(number, original)| (&writes[number], &writes[original])) {
-        keeps(write.op).for_each(|kept| check_leg(write, original, kept, rules, report));
+        keeps(write.op)
+            .for_each(|kept| check_leg((write, original), kept, addition(writes, write, kept.0), rules, report));
     }
 }
 
 fn check_leg(
-    write: &Write,
-    original: &Write,
+    (write, original): (&Write, &Write),
     (number, leg, keep): (usize, &Leg, &Keep),
+    added: Option<Wanted>,
     rules: &Rulebook,
     report: &mut Report,
 ) {
@@ -134,12 +156,13 @@ fn check_leg(
     let may_be_gone =
         is_gone || losses.and_then(|losses| losses.doubt_ms).map_or(may_ms, |ms| ms.min(may_ms)) <= write.known_ms;
 
-    let (pools, is_narrowed) =
-        (Vec::from_iter(chosen().map(|hold| hold.pool)), given_up(write, original).any(|own| own == keep.from));
+    let pools = Vec::from_iter(chosen().map(|hold| hold.pool).chain(keep.add.iter().copied()));
+    let is_narrowed = given_up(write, original).any(|own| own == keep.from);
     let is_short = |pool, rules: Rules| {
-        let minimums = rules.unmet_minimums(pool, &pools).into_iter().filter(|_| is_narrowed);
+        let is_judged = is_narrowed || keep.add.contains(&pool);
+        let minimums = rules.unmet_minimums(pool, &pools).into_iter().filter(|_| is_judged);
         let consent = rules.unmet_consent(keep.offer.as_deref(), outcome.time_ms);
-        let mut unmet = minimums.chain(consent.filter(|_| is_narrowed || keep.offer.is_some()));
+        let mut unmet = minimums.chain(consent.filter(|_| is_judged || keep.own_offer().is_some()));
         unmet.any(|rule| ["", rule].contains(&outcome.reason()))
     };
     let mut shortages = pools
@@ -151,8 +174,14 @@ fn check_leg(
             (Promise::OperatorControl, false)
         }
         "" => {
-            let held = outcome.holds.iter().filter(|hold| hold.leg == number).map(|hold| (hold.pool, hold.set()));
-            (Promise::WholeBundles, fits && !is_gone && held.eq(chosen().map(|hold| (hold.pool, units(hold)))))
+            let own = outcome.holds.iter().filter(|hold| hold.leg == number);
+            let (new, held): (Vec<_>, Vec<_>) = own.partition(|hold| write.op.sells(hold));
+            let held = held.into_iter().map(|hold| (hold.pool, hold.set()));
+            let has_added = added.is_none_or(|added| gives(&added, &new));
+            (
+                Promise::WholeBundles,
+                fits && !is_gone && has_added && held.eq(chosen().map(|hold| (hold.pool, units(hold)))),
+            )
         }
         _ if outcome.leg != Some(number) => return,
         "unknown_leg" => (Promise::JustifiedRefusals, may_be_gone),

@@ -63,6 +63,8 @@ pub struct Losses {
     pub doubt_ms: Option<f64>,
     /// By leg, if they are revoked singly: the times of [`Write::revoked_ms`].
     pub revoked_ms: Vec<[f64; 2]>,
+    /// Those that a change of suppliers was to release. A revocation may take them alone meanwhile.
+    pub going: Legs,
 }
 
 impl Losses {
@@ -118,8 +120,6 @@ pub struct Write<'h> {
     pub is_partial: bool,
     /// Such a cancel has ended the booking after all, if the other legs had been revoked.
     pub may_be_last: bool,
-    /// For each leg that a booking has kept: the write and the leg that first sold it, if the history has those.
-    pub first_sales: Vec<Option<(usize, usize)>>,
     /// For a booking: when the first revocation was sent that may cover it, and when one that does was answered.
     pub revoked_ms: [f64; 2],
     /// For a held replacement: when the first confirmation of its original was sent that may have cancelled it.
@@ -265,7 +265,6 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         kept_from: None,
         is_partial: false,
         may_be_last: false,
-        first_sales: Vec::new(),
         revoked_ms: [f64::INFINITY; 2],
         dropped_ms: f64::INFINITY,
         overdue_ms: f64::INFINITY,

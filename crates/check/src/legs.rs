@@ -37,20 +37,20 @@ fn is_whole(op: &Request, outcome: &Outcome) -> bool {
     let is_served = |(number, leg): (usize, &Leg)| match leg.keep {
         Some(_) => outcome.holds.iter().any(|hold| hold.leg == number),
         None if op.leg.is_some_and(|amended| amended != number) => true,
-        None => chosen_option(leg, number, &outcome.holds).is_some(),
+        None => chosen_option(op, number, &outcome.holds).is_some(),
     };
     op.has_terms(outcome.terms.map(Name::as_str))
         && outcome.holds.iter().all(|hold| op.legs.get(hold.leg).is_some_and(|leg| leg.ledger == hold.ledger))
         && op.legs.iter().enumerate().all(is_served)
 }
 
-/// The first option of the leg that gives exactly its holds.
-pub fn chosen_option(leg: &Leg, number: usize, holds: &[Hold]) -> Option<usize> {
-    let holds: Vec<_> = holds.iter().filter(|hold| hold.leg == number).collect();
-    leg.options.iter().position(|option| gives(option, &holds))
+/// The first option of a leg that gives exactly its new holds.
+pub fn chosen_option(op: &Request, number: usize, holds: &[Hold]) -> Option<usize> {
+    let holds: Vec<_> = holds.iter().filter(|hold| hold.leg == number && op.sells(hold)).collect();
+    op.legs[number].options.iter().position(|option| gives(option, &holds))
 }
 
-fn gives(option: &Wanted, holds: &[&Hold]) -> bool {
+pub fn gives(option: &Wanted, holds: &[&Hold]) -> bool {
     let has_its_units = |pool: &Name| {
         let listed = || holds.iter().filter(|hold| hold.pool == *pool).flat_map(|hold| hold.units.iter());
         let units: RoaringBitmap = listed().map(|unit| u32::from(*unit)).collect();

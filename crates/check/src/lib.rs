@@ -8,6 +8,7 @@
 
 mod amending;
 mod bookings;
+mod changing;
 mod command;
 mod control;
 mod expiry;
@@ -46,11 +47,12 @@ pub use stock::{Inventory, Scope};
 pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
     let mut writes = keys::merge_attempts(history, &mut report);
+    changing::mark(&mut writes);
     partial::mark(&mut writes, &mut report);
     amending::mark(&mut writes);
     revocations::mark(&mut writes);
     amending::end_replacements(&mut writes);
-    keeping::mark_first_sales(&mut writes);
+    keeping::mark(&mut writes);
     extending::mark(&mut writes);
     expiry::mark_overdue(history, &mut writes);
     let origins = stock::Origins::new(&writes, inventory, scope, &mut report);
@@ -66,6 +68,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     expiry::check(&writes, &glimpses, &mut report);
     expiry::check_replacements(&writes, &rules, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
+    changing::check(history, &writes, &fates, &mut report);
     refusals::check(&writes, &mut report);
     control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);
     report.absorb(sharing::check(history, &writes, &fates, &origins, &rules));

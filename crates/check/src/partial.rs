@@ -33,10 +33,11 @@ pub fn mark(writes: &mut [Write], report: &mut Report) {
         let Write { op, chain, outcome, place, is_unresolved, sent_ms, line, .. } = writes[number];
         let effect = outcome.map_or("", |outcome| outcome.effect());
         let Some(&booking) = op.booking.as_deref().and_then(|key| bookings.get(&(chain, key))) else {
-            writes[number].is_partial = matches!(effect, "released" | "already_cancelled");
+            writes[number].is_partial = matches!(effect, "released" | "already_cancelled" | "changed");
             continue;
         };
         let (all, named) = (Legs::of(0..writes[booking].op.legs.len() as u64), Legs::named_by(op));
+        let named = if op.is_finish { Legs(named.0 & all.0) } else { named };
         let losses = writes[booking].losses.get_or_insert_default();
         let left = all.0 & !losses.by(place).0;
         if is_unresolved {
@@ -49,6 +50,8 @@ pub fn mark(writes: &mut [Write], report: &mut Report) {
                 losses.known.push((place, Legs(named.0 & left), number));
                 writes[number].is_partial = true;
             }
+        } else if effect == "changed" {
+            writes[number].is_partial = true;
         } else if effect == "already_cancelled" {
             writes[number].is_partial = named.0 & left == 0 || losses.doubt_ms.is_some();
         }

@@ -13,7 +13,7 @@ pub fn check(writes: &[Write], report: &mut Report) {
         write.op.named_partners().for_each(|partner| orders.entry((write.op.ledger, partner)).or_default().push(write));
     }
     orders.values_mut().for_each(|orders| orders.sort_by_key(|order| order.place));
-    for write in writes.iter().filter(|write| matches!(write.op.op, Kind::Book | Kind::Amend)) {
+    for write in writes.iter().filter(|write| matches!(write.op.op, Kind::Book | Kind::Amend | Kind::Intent)) {
         let Some(outcome) = write.outcome else { continue };
         let is_member = |ledger| write.chain.partition.ledgers().any(|member| member == ledger);
         let pairs = orders.iter().filter(|((ledger, partner), _)| is_member(*ledger) && is_member(*partner));

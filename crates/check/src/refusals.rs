@@ -4,6 +4,24 @@ use crate::json::{Kind, Outcome};
 use crate::keys::Write;
 use crate::report::{Promise, Report};
 
+/// Those for which its old partition can refuse a change of suppliers.
+const INTENT_REASONS: [&str; 14] = [
+    "cancelled",
+    "expired",
+    "replaced",
+    "revoked",
+    "unknown_booking",
+    "unconfirmed",
+    "marked",
+    "cancel_until_ms",
+    "unknown_leg",
+    "replacement_open",
+    "too_complex",
+    "account_suspended",
+    "not_allowed",
+    "insufficient_overlap",
+];
+
 pub fn check(writes: &[Write], report: &mut Report) {
     for write in writes {
         if let Some(outcome) = write.outcome.filter(|_| write.known_ms < write.wanted_ms) {
@@ -23,9 +41,13 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
     let is_bundle = op.op == Kind::Book || (is_amendment && !op.legs.is_empty());
     let is_partial = op.op == Kind::Cancel && !op.legs.is_empty();
     let leg = outcome.leg.and_then(|leg| op.legs.get(leg));
+    let kept = leg.and_then(|leg| leg.keep.as_deref());
     let names_a_booking = matches!(op.op, Kind::Confirm | Kind::Extend | Kind::Attest | Kind::Revoke | Kind::Amend)
         || op.replaces.is_some();
     match outcome.reason() {
+        reason if op.op == Kind::Intent => INTENT_REASONS.contains(&reason),
+        reason if op.is_finish => reason == "change_expired",
+        "change_expired" => op.old_trip.is_some(),
         "min_pools" | "min_nights" | "max_hold_ms" | "sell_until_ms" | "cancel_until_ms" if is_amendment => false,
         "account_suspended" | "insufficient_overlap" | "stop_sell" if is_amendment => false,
         "offer_keys" if op.op == Kind::Extend => outcome.leg.is_some(),
@@ -33,10 +55,12 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
         "marked" => op.op == Kind::Cancel || op.replaces.is_some(),
         "unconfirmed" => is_amendment,
         // Only a deadline and a mark go by the number of the old booking's leg.
-        reason if leg.is_some_and(|leg| leg.keep.is_some()) => {
-            matches!(reason, "unknown_leg" | "not_in_leg" | "min_pools" | "min_nights" | "retired" | "cancel_until_ms")
+        "unknown_leg" | "not_in_leg" if leg.is_some_and(|leg| leg.keep.is_some()) => true,
+        reason if kept.is_some_and(|keep| keep.add.is_empty()) => {
+            matches!(reason, "min_pools" | "min_nights" | "retired" | "cancel_until_ms")
         }
-        "not_in_leg" => false,
+        "not_in_leg" => !op.kept_pools.is_empty(),
+        "unit_unavailable" if let Some(keep) = kept => keep.same_units,
         "unit_unavailable" if is_bundle => leg.is_some_and(|leg| leg.options.iter().any(|one| one.units.is_some())),
         "sold_out" | "unknown_pool" if is_bundle => leg.is_some(),
         "sold_out" | "unit_unavailable" => matches!(op.op, Kind::Move | Kind::Withdraw),

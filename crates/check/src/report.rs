@@ -15,6 +15,7 @@ const EXAMPLES_MAX: usize = 10;
 pub enum Promise {
     HeldOnce,
     WholeBundles,
+    WholeChanges,
     IdempotentKeys,
     OnePerPlace,
     RealTime,
@@ -45,6 +46,7 @@ impl Promise {
         match self {
             Self::HeldOnce => "no unit is held twice",
             Self::WholeBundles => "a bundle holds all that it asked for, or nothing",
+            Self::WholeChanges => "old legs go if and only if new ones are booked",
             Self::IdempotentKeys => "a key has one body and one result",
             Self::OnePerPlace => "one operation at each height and index",
             Self::RealTime => "the order respects real time",

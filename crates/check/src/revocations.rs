@@ -28,6 +28,12 @@ pub fn mark(writes: &mut [Write]) {
         let [may_ms, must_ms] = earliest(legs.iter().copied());
         if !write.op.revokes_by_leg() {
             write.revoked_ms = [may_ms, if write.losses.is_none() { must_ms } else { f64::INFINITY }];
+            if let Some(losses) = write.losses.as_mut().filter(|losses| losses.going != Legs(0)) {
+                let alone = |([may_ms, _], leg): ([f64; 2], usize)| {
+                    if losses.going.0 >> leg.min(63) & 1 == 1 { [may_ms, f64::INFINITY] } else { NEVER }
+                };
+                losses.revoked_ms = legs.into_iter().zip(0..).map(alone).collect();
+            }
             continue;
         }
         let is_held = may_be_held(write, may_ms);

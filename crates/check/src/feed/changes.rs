@@ -63,7 +63,11 @@ impl<'a> Sequence<'a, Change> {
             let glimpse = |height, has_expired| Glimpse { partition, key, height, has_expired, line, done_ms };
             [glimpse(change.height.saturating_sub(1), false), glimpse(change.height, true)]
         };
-        self.items.iter().filter(|(change, _)| change.state.as_str() == "expired").flat_map(glimpses).collect()
+        self.items
+            .iter()
+            .filter(|(change, _)| change.state.as_str() == "expired" && change.is_step())
+            .flat_map(glimpses)
+            .collect()
     }
 }
 
@@ -122,7 +126,7 @@ impl<'a> Expected<'a> {
         report: &mut Report,
     ) {
         let (mut seen, mut last) = (HashSet::default(), Place::default());
-        for (change, read) in &sequence.items {
+        for (change, read) in sequence.items.iter().filter(|(change, _)| change.intent.is_none()) {
             let step @ (key, state) = (&*change.booking, change.state.as_str());
             let booking = self.bookings.get(key);
             let is_private = || change.holds.iter().any(|hold| origins.is_private((hold.ledger, hold.pool)));
@@ -220,9 +224,11 @@ impl<'a> Expected<'a> {
         let steps = steps.chain(self.expiries.iter().map(|(key, height)| (*height, (*key, "expired"))));
         // A ledger hears no more of a booking once its last leg there is released.
         let has_left = |height, key| {
-            let write = self.bookings.get(key).filter(|write| write.losses.is_some() && write.place.height < height);
-            write.is_some_and(|write| {
-                write.held(&[], [Place::end_of(height); 2], f64::INFINITY, |hold| Some(hold.ledger) == ledger)
+            let is_own = |hold: &Hold| Some(hold.ledger) == ledger;
+            self.bookings.get(key).is_some_and(|write| {
+                let may_have_lost = write.losses.is_some() && write.place.height < height;
+                !write.holds().iter().any(is_own)
+                    || (may_have_lost && write.held(&[], [Place::end_of(height); 2], f64::INFINITY, is_own))
             })
         };
         let steps = steps.filter(|(height, (key, _))| ledger.is_none() || !has_left(*height, *key));

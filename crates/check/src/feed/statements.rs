@@ -63,6 +63,7 @@ pub fn check(feed: &Sequence<Change>, chain: Chain, account: Option<Name>, write
 
 fn concerns(change: &Change, ledger: Name) -> bool {
     match &change.amended {
+        _ if change.intent.is_some() => false,
         Some(amended) => amended.ledger == Some(ledger),
         None => change.released.as_ref().unwrap_or(&change.holds).iter().any(|hold| hold.ledger == ledger),
     }

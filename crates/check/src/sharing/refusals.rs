@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 use super::serving::{Offer, Spare, can_serve};
 use super::{Uses, holds_of, wanted_pools};
 use crate::json::{Kind, Leg, Outcome, Units, Wanted};
+use crate::keeping::addition;
 use crate::keys::Write;
 use crate::legs::demand;
 use crate::name::Name;
@@ -26,7 +27,13 @@ struct Taken {
 
 /// The most units of a pool that a booking can take.
 fn most_wanted(write: &Write, (ledger, pool): Pool) -> u64 {
-    let most = |leg: &Leg| leg.options.iter().map(|option| demand(option, pool)).max().unwrap_or_default();
+    let most = |leg: &Leg| match leg.options.split_first() {
+        // It takes as many as the leg has, by whichever option that was sold.
+        Some((_, sold)) if leg.keep.as_ref().is_some_and(|keep| keep.add.contains(&pool)) => {
+            sold.iter().filter_map(|option| Some(demand(option, *option.pools.first()?))).max().unwrap_or(u64::MAX)
+        }
+        _ => leg.options.iter().map(|option| demand(option, pool)).max().unwrap_or_default(),
+    };
     write.op.legs.iter().filter(|leg| leg.ledger == ledger).map(most).fold(0, u64::saturating_add)
 }
 
@@ -91,7 +98,9 @@ impl Uses<'_> {
 
     fn is_surely_served(&self, write: &Write, outcome: &Outcome) -> bool {
         // The leg that the refusal names is the likeliest to lack something. If that is units, no other will do.
-        let mut order = Vec::from_iter((0..write.op.legs.len()).filter(|&at| write.op.keep(at).is_none()));
+        let added = Vec::from_iter((0..write.op.legs.len()).map(|at| addition(self.writes, write, at)));
+        let mut order =
+            Vec::from_iter((0..added.len()).filter(|&at| write.op.keep(at).is_none_or(|keep| !keep.add.is_empty())));
         order.retain(|&at| write.op.leg.is_none_or(|amended| amended == at));
         order.sort_by_key(|&at| Some(at) != outcome.leg);
         if matches!(outcome.reason(), "sold_out" | "unit_unavailable") && !write.op.has_rival_legs() {
@@ -99,14 +108,15 @@ impl Uses<'_> {
         }
         let offers = |at: usize| {
             let leg = &write.op.legs[at];
+            let options = if leg.keep.is_some() { added[at].as_slice() } else { &leg.options[..] };
             let sure = |minds_caps| {
-                let all = leg.options.iter().filter_map(|option| self.offer((write, outcome), leg, option, minds_caps));
+                let all = options.iter().filter_map(|option| self.offer((write, outcome), leg, option, minds_caps));
                 Vec::from_iter(all.filter(|offer| can_serve(&[std::slice::from_ref(offer)])))
             };
             // With one option capped and another sold out, either reason is true.
             let may_lack_units = || match write.op.has_rival_legs() {
                 true => write.op.legs.iter().any(|leg| leg.options.len() > 1),
-                false => sure(false).len() < leg.options.len(),
+                false => sure(false).len() < options.len(),
             };
             Some(sure(outcome.reason() == "max_per_account" || may_lack_units())).filter(|all| !all.is_empty())
         };

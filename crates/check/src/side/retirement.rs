@@ -54,7 +54,7 @@ impl Side<'_> {
             self.check_closed(pool, !is_stocked, "is stocked");
         }
         self.holds(number)
-            .filter(|hold| op.keep(hold.leg).is_none())
+            .filter(|hold| op.sells(hold))
             .for_each(|hold| self.check_closed(hold.pool, false, "gives units"));
         if op.op == Kind::Retire && is_committed {
             // On the base chain the place is known.

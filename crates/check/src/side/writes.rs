@@ -4,6 +4,7 @@ use roaring::RoaringBitmap;
 
 use super::{Side, list, pools_of};
 use crate::json::{Chain, Hold, Kind, Leg, Outcome, Request, Status, Units, Wanted};
+use crate::keeping::addition;
 use crate::keys::{Legs, Write};
 use crate::legs::{chosen_option, demand};
 use crate::name::Name;
@@ -31,7 +32,7 @@ impl Side<'_> {
         match (write.op.op, outcome.status) {
             (Kind::Book, Status::Committed) => self.book(number, write.op, outcome),
             (Kind::Amend, Status::Committed) if write.takes_units() => self.amend(number, write, outcome),
-            (Kind::Book | Kind::Amend, _) if write.takes_units() => self.refuse(write.op, outcome),
+            (Kind::Book | Kind::Amend, _) if write.takes_units() => self.refuse(write, outcome),
             (Kind::Move | Kind::Withdraw, _) => self.send_away(number, write, outcome),
             (Kind::Stock, Status::Committed) if write.op.partition == self.partition => self.stock(number, write.op),
             _ => {}
@@ -74,10 +75,16 @@ impl Side<'_> {
                 }
                 self.see_free(hold.pool, &units, Promise::HeldOnce);
             }
-            if let Some(chosen) = chosen_option(leg, position, &outcome.holds)
+            if let Some(chosen) = chosen_option(op, position, &outcome.holds)
                 .filter(|_| leg.keep.is_none() && !op.has_rival_legs() && !self.is_restricted(leg))
             {
-                self.check_choice(number, op, leg, chosen, &holds);
+                self.check_choice(
+                    number,
+                    op,
+                    leg,
+                    chosen,
+                    &Vec::from_iter(holds.iter().copied().filter(|hold| op.sells(hold))),
+                );
             }
             holds.into_iter().for_each(|hold| self.take(number, hold));
         }
@@ -133,7 +140,8 @@ impl Side<'_> {
         pool_state.fragile.extend(is_fragile.then_some(booking));
     }
 
-    fn refuse(&mut self, op: &Request, outcome: &Outcome) {
+    fn refuse(&mut self, write: &Write, outcome: &Outcome) {
+        let op = write.op;
         let Some(failed) = outcome.leg.filter(|leg| is_for_want_of_units(outcome) && *leg < op.legs.len()) else {
             if !matches!(
                 outcome.reason(),
@@ -157,15 +165,17 @@ impl Side<'_> {
         if op.legs[failed].ledger == ledger && self.is_restricted(&op.legs[failed]) {
             return self.replay.report.cannot_judge("refusals on pools with closures or rules");
         }
-        if outcome.reason() == "unknown_pool" && op.legs[failed].ledger == ledger {
-            let pools: Vec<_> = op.legs[failed].options.iter().flat_map(|option| &option.pools).copied().collect();
+        let added = addition(self.writes, write, failed);
+        let options = if op.keep(failed).is_some() { added.as_slice() } else { &op.legs[failed].options[..] };
+        if outcome.reason() == "unknown_pool" && !options.is_empty() && op.legs[failed].ledger == ledger {
+            let pools: Vec<_> = options.iter().flat_map(|option| &option.pools).copied().collect();
             let is_empty = |pool| self.pool_states[pool].free.is_empty() && self.pool_states[pool].held.is_empty();
             let may_be_unknown = pools.iter().any(is_empty);
             self.infer(&pools, Promise::JustifiedRefusals, may_be_unknown, || {
                 format!("{:?} is refused as unknown_pool, but every pool of leg {failed} has units here", op.key)
             });
         }
-        for option in op.legs[failed].options.iter().filter(|_| op.legs[failed].ledger == ledger) {
+        for option in options.iter().filter(|_| op.legs[failed].ledger == ledger) {
             let was_free = self.is_surely_available(option, &before);
             if !was_free && option.pools.iter().any(|pool| !self.pool_states[pool].unknown.is_empty()) {
                 self.replay.report.cannot_judge("refusals, as to any stock that the history does not show");

@@ -2,6 +2,7 @@
 
 mod amending;
 mod certifying;
+mod changing;
 mod control;
 mod extending;
 mod keeping;

@@ -1,0 +1,183 @@
+//! Changes of suppliers, added nights, and replacements with fewer ledgers.
+
+use super::control::order;
+use super::*;
+
+fn held(leg: usize, ledger: &str, pool: &str, unit: u16) -> Value {
+    json!({"leg": leg, "ledger": ledger, "pool": pool, "units": [unit]})
+}
+
+fn room() -> Value {
+    held(0, "hotel", "room", 0)
+}
+
+fn seat() -> Value {
+    held(1, "rail", "seat", 0)
+}
+
+fn replacement(legs: Value) -> Value {
+    json!({"op": "book", "key": "b", "replaces": {"partition": JOINT, "booking": "a"}, "legs": legs})
+}
+
+/// The trip `a` keeps its room, takes a flight, and releases these at height 3.
+fn flight(released: Value) -> Value {
+    let op = replacement(json!([{"ledger": "hotel", "keep": 0}, {"ledger": "air", "pools": ["flight"], "count": 1}]));
+    let replaced = json!({"status": "committed", "effect": "changed", "height": 3, "index": 0, "holds": released});
+    committed(op, 1, json!({"partition": "air", "holds": [held(0, "air", "flight", 0)], "replaced": replaced}))
+}
+
+fn no_flight(partition: &str, reason: &str) -> Value {
+    let refusal = json!({"status": "refused", "reason": reason, "partition": partition, "height": 3, "index": 0});
+    outcome(flight(json!([])), with(refusal, if reason == "sold_out" { json!({"leg": 0}) } else { json!({}) }))
+}
+
+fn after_trip(lines: &[Value]) -> Vec<Value> {
+    [&[book("a", 1, &[0], &[0])], lines].concat()
+}
+
+fn reads(holds: Value) -> Value {
+    read_booking("a", 4, "booked", holds)
+}
+
+#[test]
+fn a_change_releases_just_the_legs_that_it_does_not_keep() {
+    let change = flight(json!([seat()]));
+    passes(&after_trip(&[change.clone(), reads(json!([room()])), book("c", 5, &[1], &[0])]));
+    breaks(Promise::WholeBundles, &after_trip(&[change.clone(), reads(json!([room(), seat()]))]));
+    breaks(Promise::HeldOnce, &after_trip(&[change.clone(), book("c", 5, &[0], &[0])]));
+    for released in [json!([]), json!([room(), seat()]), json!([held(1, "rail", "seat", 1)])] {
+        breaks(Promise::WholeChanges, &after_trip(&[flight(released)]));
+    }
+    breaks(Promise::WholeChanges, &after_trip(&[with(change, json!({"outcome": {"replaced": null}}))]));
+    let cancel = with(about("cancel", "a", 2, "released"), json!({"op": {"legs": [1]}}));
+    passes(&after_trip(&[cancel, flight(json!([]))]));
+}
+
+#[test]
+fn a_refused_change_leaves_the_trip_as_it_was() {
+    let attempt = pending(flight(json!([])));
+    passes(&after_trip(&[attempt.clone(), reads(json!([room()]))]));
+    for refusal in [no_flight("air", "sold_out"), no_flight(JOINT, "replacement_open")] {
+        passes(&after_trip(&[attempt.clone(), refusal.clone(), reads(json!([room(), seat()]))]));
+        breaks(Promise::WholeBundles, &after_trip(&[attempt.clone(), refusal, reads(json!([room()]))]));
+    }
+    passes(&after_trip(&[attempt, book("c", 5, &[1], &[1]), no_flight(JOINT, "replacement_open")]));
+    breaks(Promise::JustifiedRefusals, &after_trip(&[no_flight(JOINT, "sold_out")]));
+    breaks(Promise::BookingLifecycle, &after_trip(&[no_flight(JOINT, "unconfirmed")]));
+    breaks(Promise::OperatorControl, &after_trip(&[no_flight(JOINT, "marked")]));
+    let both = [no_flight(JOINT, "replacement_open"), flight(json!([seat()]))];
+    breaks(Promise::WholeChanges, &after_trip(&both));
+}
+
+#[test]
+fn a_change_runs_out_or_is_given_up_only_after_its_time() {
+    let refusal = json!({"status": "refused", "reason": "change_expired", "effect": null});
+    let both = with(flight(json!([])), json!({"outcome": {"replaced": refusal}}));
+    for (line, promise) in [(both, Promise::WholeChanges), (no_flight("air", "given_up"), Promise::JustifiedRefusals)] {
+        passes(&after_trip(&[during(30, 40_000, line.clone())]));
+        breaks(promise, &after_trip(&[line]));
+    }
+}
+
+#[test]
+fn nobody_reads_the_old_legs_after_the_new() {
+    let new =
+        with(read_booking("b", 1, "booked", json!([held(0, "air", "flight", 0)])), json!({"op": {"partition": "air"}}));
+    let then = |old| after_trip(&[during(30, 100, flight(json!([seat()]))), new.clone(), old]);
+    passes(&then(read_booking("a", 2, "pending", json!([]))));
+    breaks(Promise::WholeChanges, &then(read_booking("a", 2, "booked", json!([room(), seat()]))));
+}
+
+#[test]
+fn a_revocation_takes_a_leg_alone_only_if_a_change_gives_that_up() {
+    let strike =
+        |ledger, pool| during(32, 38, order("revoke", 2, json!({"ledger": ledger, "pools": [pool], "reason": "x"})));
+    let change = |released| during(30, 45, flight(released));
+    passes(&after_trip(&[change(json!([])), strike("rail", "seat"), reads(json!([room()]))]));
+    let alone = read_booking("a", 2, "booked", json!([seat()]));
+    breaks(
+        Promise::WholeBundles,
+        &after_trip(&[change(json!([seat()])), strike("hotel", "room"), during(39, 42, alone)]),
+    );
+}
+
+#[test]
+fn only_the_accounts_feed_shows_how_a_change_has_ended() {
+    let item = |height: u64, holds, more| {
+        with(json!({"height": height, "account": "tours", "booking": "a", "state": "booked", "holds": holds}), more)
+    };
+    let intent = |state| json!({"intent": {"key": "b", "state": state, "expires_ms": 9}});
+    let then = |state, op| {
+        let whole = json!([room(), seat()]);
+        let changes = [
+            item(1, whole.clone(), json!({})),
+            item(2, whole, intent("open")),
+            item(3, json!([room()]), json!({"released": [seat()]})),
+            item(3, json!([room()]), intent(state)),
+        ];
+        let page = json!({"status": "ok", "height": 3, "changes": changes, "next": "3"});
+        after_trip(&[
+            flight(json!([seat()])),
+            json!({"op": with(json!({"op": "feed", "partition": JOINT}), op), "outcome": page}),
+        ])
+    };
+    passes(&then("confirmed", json!({})));
+    breaks(Promise::WholeChanges, &then("confirmed", json!({"ledger": "hotel"})));
+    ["cancelled", "expired"].into_iter().for_each(|state| breaks(Promise::WholeChanges, &then(state, json!({}))));
+}
+
+/// The trip loses its seat, and its stay gains these holds.
+fn longer(added: &[Value]) -> Value {
+    let op = replacement(json!([{"ledger": "hotel", "keep": 0, "add": ["suite"]}]));
+    committed(op, 3, json!({"holds": ([&[room()], added].concat())}))
+}
+
+fn with_suites(lines: &[Value]) -> Vec<Value> {
+    after_trip(&[&[stock("s3", "hotel", "suite", "0-1", 2)], lines].concat())
+}
+
+#[test]
+fn an_added_night_is_a_new_sale_of_as_many_units() {
+    let (suite, on_suite) = (held(0, "hotel", "suite", 0), json!({"pools": ["suite"]}));
+    let stay = longer(std::slice::from_ref(&suite));
+    passes(&with_suites(&[stay.clone(), book("c", 4, &[1], &[0])]));
+    breaks(Promise::WholeBundles, &with_suites(&[longer(&[])]));
+    breaks(Promise::WholeBundles, &with_suites(&[longer(&[with(suite, json!({"units": [0, 1]}))])]));
+    breaks(Promise::JustifiedRefusals, &with_suites(&[refused(stay.clone(), "sold_out")]));
+    passes(&with_suites(&[order("close", 3, json!({})), stay.clone()]));
+    breaks(Promise::OperatorControl, &with_suites(&[order("close", 3, on_suite.clone()), stay.clone()]));
+    breaks(Promise::RetiredPools, &with_suites(&[order("retire", 3, on_suite.clone()), stay.clone()]));
+    let shared = order("set_rules", 3, with(on_suite.clone(), json!({"rules": {"shared": true}})));
+    let lacking = refused(stay.clone(), "unknown_pool");
+    passes(&with_suites(&[shared.clone(), order("retire", 4, on_suite.clone()), lacking.clone()]));
+    breaks(Promise::JustifiedRefusals, &with_suites(&[shared, lacking]));
+    let least = |pools: u8| order("set_rules", 3, with(on_suite.clone(), json!({"rules": {"min_pools": pools}})));
+    passes(&with_suites(&[least(2), stay.clone()]));
+    breaks(Promise::OperatorControl, &with_suites(&[least(3), stay.clone()]));
+
+    let deadline = order("set_rules", 3, with(on_suite, json!({"rules": {"cancel_until_ms": 200}})));
+    let cancel = with(about("cancel", "b", 5, "released"), json!({"outcome": {"time_ms": 300}}));
+    breaks(Promise::OperatorControl, &with_suites(&[deadline, stay, cancel]));
+}
+
+#[test]
+fn an_amendment_keeps_the_units_of_the_pools_that_it_names() {
+    let suite = held(0, "hotel", "suite", 0);
+    let moved = |kept: &str, holds| {
+        let op = json!({"op": "amend", "key": "m", "ledger": "hotel", "partition": JOINT, "account": "tours", "booking": "a",
+            "leg": 0, "reason": "leak", "keep": [kept], "to": {"pools": ["suite"], "count": 1}});
+        committed(op, 3, json!({"holds": holds}))
+    };
+    let right = moved("room", json!([room(), suite]));
+    passes(&with_suites(&[order("retire", 3, json!({})), right.clone(), reads(json!([room(), suite, seat()]))]));
+    for holds in [json!([suite]), json!([room()]), json!([held(0, "hotel", "room", 1), suite])] {
+        breaks(Promise::WholeBundles, &with_suites(&[moved("room", holds)]));
+    }
+    passes(&with_suites(&[refused(moved("attic", json!([])), "not_in_leg")]));
+    breaks(Promise::JustifiedRefusals, &with_suites(&[refused(right.clone(), "not_in_leg")]));
+
+    let expecting = |units| with(right.clone(), json!({"op": {"from": [{"pool": "room", "units": units}]}}));
+    passes(&with_suites(&[expecting("0")]));
+    passes(&with_suites(&[refused(expecting("1"), "unknown_leg")]));
+    breaks(Promise::WholeBundles, &with_suites(&[expecting("1")]));
+}
