@@ -168,8 +168,12 @@ impl Summing {
         }
     }
 
+    pub fn sum(&self, kind: Kind, set: SetId) -> Option<&Sum> {
+        Some(&self.tallies.get(&(kind, set))?.sum.as_ref()?.0)
+    }
+
     pub fn has_sum(&self, kind: Kind, set: SetId) -> bool {
-        self.tallies.get(&(kind, set)).is_some_and(|tally| tally.sum.is_some())
+        self.sum(kind, set).is_some()
     }
 
     pub fn has_share(&self, kind: Kind, set: SetId, seat: usize) -> bool {

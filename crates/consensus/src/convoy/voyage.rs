@@ -11,6 +11,7 @@ use super::route::Route;
 use super::summing::Summing;
 use super::wire::{ListShare, Parcel, Signal, Sum};
 use super::{Fleet, Own, Signed, Turn};
+use crate::durations::PARTIAL_DELAY;
 use crate::placement::Placement;
 use crate::replica::Need;
 use crate::safety::certs::Attested;
@@ -44,8 +45,8 @@ pub(super) struct Voyage {
     pub summing: Option<Summing>,
     is_loaded: Vec<bool>,
     rounds: Vec<Round>,
-    /// How many sums it had when it last looked for overlap assurance.
-    sums_shown: usize,
+    /// At the captain: how many lists have a sum of 2a votes, and when those are shown without the others.
+    overlap: (usize, Option<Duration>),
     /// When it must be advanced although nothing has come.
     pub deadline: Option<Duration>,
 }
@@ -71,7 +72,7 @@ impl Voyage {
             manifest,
             arrived_at: now,
             summing: None,
-            sums_shown: 0,
+            overlap: (0, None),
             deadline: Some(now),
         }
     }
@@ -87,7 +88,7 @@ impl Voyage {
     fn next_deadline(&self, now: Duration) -> Option<Duration> {
         let is_open = |round: &&Round| round.is_handed.contains(&false) || round.casts.iter().any(Option::is_none);
         let times = self.rounds.iter().filter(is_open).flat_map(|round| [round.report_at, Some(round.overdue_at)]);
-        times.flatten().filter(|&at| at > now).min()
+        times.chain([self.overlap.1]).flatten().filter(|&at| at > now).min()
     }
 
     /// The partitions whose replicas may yet take a block or a polka, or cast a vote, in turns of their own.
@@ -169,20 +170,24 @@ impl Voyage {
         self.deadline = self.next_deadline(now.monotonic);
     }
 
-    /// An aggregator sends only some sums of 2a votes once the others are overdue. Those may give overlap assurance.
+    /// Some ledgers' 2a votes may give overlap assurance. That costs everybody pairings, so only the captain shows them, and
+    /// only once the next ledger's are well overdue.
     fn show_overlaps(&mut self, turn: &mut Turn<impl Fleet>) {
-        let [polkas, decisions] = &self.rounds[..] else { return };
-        if std::mem::replace(&mut self.sums_shown, polkas.sums.len() + decisions.sums.len()) == self.sums_shown {
+        let (Manifest { head, cargo, lists }, now, me) = (&self.manifest, turn.now, turn.own.me);
+        let Some(summing) = self.summing.as_ref().filter(|_| head.id.captain == me) else { return };
+        let decided = lists.keys().filter(|&&set| summing.has_sum(Kind::TwoA, set)).count();
+        if head.first_vote == Kind::OneB && decided != self.overlap.0 {
+            let at = now.monotonic + PARTIAL_DELAY.max(self.patience() / 2);
+            self.overlap = (decided, (decided < lists.len()).then_some(at));
+        }
+        if self.overlap.1.take_if(|at| now.monotonic >= *at).is_none() {
             return;
         }
-        for (leaf, cargo) in self.manifest.cargo.iter().enumerate() {
-            let heard = cargo.ballot.sets.iter().find_map(|set| decisions.sums.get(set));
-            if let Some(Heard { from, .. }) = heard.filter(|_| !self.has_sums(1, leaf) && self.has_sums(0, leaf)) {
-                let quorum = |round: &Round| {
-                    self.manifest.partial_quorum(leaf, round.kind, |set| round.sums.get(&set).map(|it| &it.sum))
-                };
-                let (quorums, now) = ([polkas, decisions].map(quorum), turn.now);
-                turn.change(cargo.partition, |replica| replica.take_overlap(*from, quorums, now));
+        for (leaf, cargo) in cargo.iter().enumerate() {
+            let quorum = |kind| self.manifest.partial_quorum(leaf, kind, |set| summing.sum(kind, set));
+            let (quorums, all) = ([Kind::OneB, Kind::TwoA].map(quorum), cargo.ballot.sets.len());
+            if quorums[0].parts.len() == all && quorums[1].parts.len() < all {
+                turn.change(cargo.partition, |replica| replica.take_overlap(quorums, now));
             }
         }
     }

@@ -152,6 +152,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             return false;
         }
         self.set_clock(now);
+        // A vote after this validator's report could be on a rival of the new captain's first block.
+        if self.pacemaker.leader(&self.cx, first) != captain {
+            self.offers.take(first);
+        }
         let ballot = facts!(self).ballot(first);
         self.cx.members.set_loan(Some(Loan { term: ballot.term, captain }));
         self.lending.reign = reign;
@@ -179,14 +183,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.voter.last_one_b(*ledger).filter(|vote| vote.height > self.chain.committed()).cloned()
     }
 
-    /// Verifies a polka and only some ledgers' decision, if one of those is connected to all the others.
-    pub(crate) fn take_overlap(&mut self, from: Identity, quorums: [Quorum; 2], now: Now) -> Option<()> {
+    /// Verifies and announces a polka and only some ledgers' decision, if one of those is connected to all the others.
+    pub(crate) fn take_overlap(&mut self, quorums: [Quorum; 2], now: Now) -> Option<()> {
         let ballot = Some(&quorums[1].statement.ballot).filter(|ballot| facts!(self).is_current(ballot))?;
         let connected = self.cx.members.placement(ballot).committee.anchors();
         quorums[1].parts.iter().any(|part| connected.contains(&part.ledger)).then_some(())?;
         self.set_clock(now);
         self.cx.members.begin_message();
-        deciding!(self).on_quorums(from, &quorums);
+        let me = self.cx.me;
+        deciding!(self).on_quorums(me, &quorums);
         Some(())
     }
 
