@@ -5,6 +5,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod completion;
+mod convoys;
 mod demand;
 mod failover;
 mod failures;
