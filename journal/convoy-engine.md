@@ -92,11 +92,9 @@ to that very digest, under its own copy of the set. Going through the process's 
 2. **The tests of real processes** haven't run with it, nor has any fault on real processes, so no test covers the node's driver. Listed partitions lend their ballots too, so `tessera` must be timed.
 3. Evidence, the votes that peers show and rule 6 are [done](faulty-peers-in-convoys.md).
 4. So are the limits on signals.
-5. **A captain that is cut off** is replaced only when its base chain notices, which a dormant one does after 2.5 s. Convoys don't count as that chain's work yet, and nobody deposes a
-   captain for starving a partition. That partition elects a leader of its own, lends again, and is starved again.
-6. **One worker has every shared partition**, and none moves to a thread of its own. A network that was killed with four journals must be opened with that in mind, since a damaged
-   journal's partitions are found by their trunk.
-7. **A captain's blocks** have no window or throttle, and a fixed beat. It goes on listing a dark ledger's partitions, in a lane of their own.
+5. So is the [judging of captains](failing-captains.md).
+6. **One worker has every shared partition**, and none moves to a thread of its own.
+7. **A captain's blocks** have no window or throttle, and a fixed beat.
 8. **Waste:** a node gives a replica a whole turn for each block, a verdict carries its decision although voters have verified that, terms travel apart from
    pulses, and a region's aggregator is the first of the base chain's order. Stage times and the count of blocks miss what travels in convoys.
 9. **The manual** needs lent ballots, and `privacy.md` must say that partners learn their anchor's term. In the simulator, the driver must call `World::judge_list` and `check_row_before`.
