@@ -102,7 +102,11 @@ fn config(scenario: &Scenario, layout: &Layout, process: usize, partition: Parti
         nonce: Hash::of("nonce", &(scenario.seed, life)),
         seeds: Vec::new(),
         history: Default::default(),
-        timing: Timing::of(network, partition, scenario.block_interval_ms.map(Duration::from_millis)),
+        // It has no convoy engine, and so models partitions that are too busy for one.
+        timing: Timing {
+            beat: None,
+            ..Timing::of(network, partition, scenario.block_interval_ms.map(Duration::from_millis))
+        },
     }
 }
 
