@@ -51,8 +51,14 @@ impl Voyage {
         voyage
     }
 
+    /// Null while it is too busy to report.
+    fn partition(&self, name: &str) -> Value {
+        let status = self.net.run("status --json", &[]).json();
+        status["partitions"].as_array().unwrap().iter().find(|it| it["name"] == name).cloned().unwrap_or_default()
+    }
+
     fn captain(&self) -> String {
-        self.net.partition("hotel")["leader"].as_str().unwrap().into()
+        eventually("hotel's report", || self.partition("hotel")["leader"].as_str().map(String::from))
     }
 
     /// How many signals of a kind a validator has sent.
@@ -101,7 +107,7 @@ fn a_killed_captains_successor_sends_the_convoys_and_it_votes_again_after_a_rest
     voyage.ask(Request::Kill(captain.clone()));
     let successor = eventually("an election", || Some(voyage.captain()).filter(|next| *next != captain));
     voyage.await_sent(&successor, "slice", 50);
-    assert_eq!(voyage.net.partition("air+hotel")["mode"], "joint");
+    assert_eq!(eventually("a report", || voyage.partition("air+hotel").get("mode").cloned()), "joint");
 
     voyage.ask(Request::Start(captain.clone()));
     eventually("its return", || (voyage.net.run("status --stop", &[&successor]).code == 0).then_some(()));
@@ -137,7 +143,7 @@ fn convoys_go_on_without_a_dark_ledger_and_take_its_partitions_again_when_it_is_
     voyage.ask(Request::Cut(vec!["r1".into(), "r2".into()]));
     eventually("a solo round", || {
         voyage.book("air");
-        (voyage.net.partition("hotel+rail")["mode"] == "solo").then_some(())
+        (voyage.partition("hotel+rail")["mode"] == "solo").then_some(())
     });
     voyage.await_sent(&voyage.captain(), "slice", 50);
 
@@ -145,7 +151,7 @@ fn convoys_go_on_without_a_dark_ledger_and_take_its_partitions_again_when_it_is_
     voyage.ask(Request::Cut(Vec::new()));
     eventually("rail's votes on lists", || {
         voyage.book("rail");
-        let is_lent = voyage.net.partition("hotel+rail")["leader"] == *voyage.captain();
+        let is_lent = voyage.partition("hotel+rail")["leader"] == *voyage.captain();
         (is_lent && voyage.sent("r1", "shares") >= shares + 10).then_some(())
     });
     voyage.end();
