@@ -8,6 +8,7 @@ use chimera_types::{Hash, Identity, LedgerId, Network, Secret, Signature};
 
 use crate::context::Context;
 use crate::followers::credential;
+use crate::strangers::{self, Silences};
 use crate::{Message, Output};
 
 /// So many refusals in a row are no accident.
@@ -48,6 +49,7 @@ pub(crate) struct Credentials {
     /// Signed when it is first needed.
     introduction: Option<Message>,
     shown_to: BTreeSet<Identity>,
+    silences: Silences,
     /// When a validator last told this follower how the chain stands, which it does only for those that it knows.
     pub news_at: Option<Duration>,
     /// How often validators have called it unknown since. Once or twice may only mean that one has restarted.
@@ -55,13 +57,26 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
-    /// What must go before a message to `peers`, for those that may not know this follower.
-    pub fn introduce_to(&mut self, cx: &Context, peers: &[Identity]) -> Vec<Output> {
+    /// What must go before a message to `peers`, for those that may not know this replica. An opened partition doesn't tell
+    /// a stranger that it is one, so a question's long silence counts as that.
+    pub fn precede(&mut self, cx: &Context, message: &Message, peers: &[Identity]) -> Vec<Output> {
+        let to = self.silences.note_sent(cx, message, peers);
+        to.iter().for_each(|peer| self.show_again(peer));
+        let reminder = to.first().and_then(|_| strangers::acquaintance(cx));
+        let mut outputs = self.introduce_to(cx, peers, matches!(message, Message::FetchOpening(_)));
+        outputs.extend(reminder.map(|message| Output::Send { to, message, durable: false }));
+        outputs
+    }
+
+    /// A follower learns an opened partition's validators only once they know it, so it first `seeks` among the base chains'.
+    fn introduce_to(&mut self, cx: &Context, peers: &[Identity], seeks: bool) -> Vec<Output> {
         let (keys, network) = (&cx.config.accounts, &cx.config.network);
         if keys.is_empty() && cx.config.permit.is_none() {
             return Vec::new();
         }
-        let is_new = |peer: &Identity| cx.members.is_validator(peer) && self.shown_to.insert(*peer);
+        let is_new = |peer: &Identity| {
+            (cx.members.is_validator(peer) || (seeks && strangers::is_present(cx, peer))) && self.shown_to.insert(*peer)
+        };
         let to: Vec<_> = peers.iter().copied().filter(is_new).collect();
         if to.is_empty() {
             return Vec::new();
@@ -73,8 +88,9 @@ impl Credentials {
         introduction.into_iter().chain(cx.config.permit.map(Message::Permit)).map(send).collect()
     }
 
-    /// Notes what a message shows of whether validators accept this follower.
+    /// Notes what a message shows of whether validators accept this replica.
     pub fn observe(&mut self, cx: &Context, from: &Identity, message: &Message) {
+        self.silences.note_heard(from);
         match message {
             _ if !cx.mine().is_empty() || cx.members.everyone().committee.index_of(from).is_none() => {}
             Message::Unknown => self.refusals = self.refusals.saturating_add(1),
@@ -109,11 +125,11 @@ mod tests {
     fn each_validator_is_shown_them_once_for_each_time_that_it_may_have_lost_them() {
         let (mut cx, mut credentials) = (context(9), Credentials::default());
         cx.config.accounts = vec![secret(12).clone(), secret(13).clone()];
-        let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)]);
+        let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)], false);
         assert!(matches!(&outputs[..], [Output::Send { message: Message::Introduce(keys), .. }] if keys.len() == 2));
-        assert!(credentials.introduce_to(&cx, &[peer(1), peer(10)]).is_empty());
+        assert!(credentials.introduce_to(&cx, &[peer(1), peer(10)], false).is_empty());
         credentials.show_again(&peer(1));
-        let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)]);
+        let outputs = credentials.introduce_to(&cx, &[peer(1), peer(10)], false);
         assert!(matches!(&outputs[0], Output::Send { to, .. } if *to == [peer(1)]));
     }
 

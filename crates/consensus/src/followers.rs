@@ -52,6 +52,11 @@ impl Followers {
         *peer == cx.me || self.submitter_of(cx, app, peer).is_some()
     }
 
+    /// Whether it was admitted on its present connection, if only by a key that has been withdrawn since.
+    pub fn has_admitted(&self, peer: &Identity) -> bool {
+        self.sponsors.contains_key(peer)
+    }
+
     /// Those who have shown credentials that are still good.
     pub fn admitted(&self, app: &dyn Application) -> impl Iterator<Item = Identity> {
         self.sponsors.keys().copied().filter(|peer| self.party_of(app, peer).is_some())

@@ -83,6 +83,7 @@ mod schedule;
 mod status;
 mod steps;
 mod storage;
+mod strangers;
 mod sync;
 #[cfg(test)]
 mod testing;
@@ -107,5 +108,6 @@ pub use safety::acceptor;
 pub use salvage::{Anchor, Fit};
 pub use status::{LedgerStatus, PartitionStatus};
 pub use storage::Repairs;
+pub use strangers::{ask_stranger, validates_a_member};
 pub use sync::{Manifest, SnapshotJob};
 pub use wal::{Audit, OpenError, Reach, Record, graft};

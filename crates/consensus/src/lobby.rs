@@ -2,12 +2,13 @@
 //!
 //! A gateway learns of an opening from the base chain, and so always comes too early. Its questions wait here until the
 //! import that admits it is decided. Its first bookings wait only until that is executed, and so follow in the next block.
+//! So does its question for the openings, since it is no [stranger](crate::strangers) from then on.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::time::Duration;
 
-use chimera_types::{Entry, Height, Identity, Signature, Transit};
+use chimera_types::{Entry, Hash, Height, Identity, LEDGERS_PER_PARTITION_MAX, SetId, Signature, Transit};
 
 use crate::Message;
 use crate::durations::FOLLOWER_LEASE;
@@ -23,6 +24,8 @@ struct Guest {
     keys: Vec<(Identity, Signature)>,
     /// The last of each kind.
     questions: Vec<Message>,
+    /// The openings that it has asked for as a stranger, one for each ledger.
+    sought: Vec<SetId>,
     heard_at: Duration,
 }
 
@@ -38,15 +41,17 @@ pub(crate) struct Forerunner {
 pub(crate) struct Lobby {
     guests: BTreeMap<Identity, Guest>,
     decided: Height,
+    /// The last executed blocks when keys were last looked up.
+    executed: Vec<Hash>,
     entries: Vec<Forerunner>,
 }
 
 impl Lobby {
     /// For a peer none of whose keys is accepted.
     pub fn seat(&mut self, from: Identity, keys: Vec<(Identity, Signature)>, now: Duration) {
-        let questions = self.guests.remove(&from).map(|guest| guest.questions).unwrap_or_default();
+        let (questions, sought) = self.guests.remove(&from).map(|it| (it.questions, it.sought)).unwrap_or_default();
         if self.guests.len() < GUESTS_MAX && keys.len() <= KEYS_PER_FOLLOWER_MAX {
-            self.guests.insert(from, Guest { keys, questions, heard_at: now });
+            self.guests.insert(from, Guest { keys, questions, sought, heard_at: now });
         }
     }
 
@@ -61,6 +66,29 @@ impl Lobby {
             }
         }
         true
+    }
+
+    /// Keeps a stranger's question for an opening, if it waits here.
+    pub fn keep_sought(&mut self, from: &Identity, known: SetId) {
+        let Some(Guest { sought, .. }) = self.guests.get_mut(from) else { return };
+        sought.retain(|old| old.ledger != known.ledger);
+        sought.extend((sought.len() < LEDGERS_PER_PARTITION_MAX).then_some(known));
+    }
+
+    pub fn has_seekers(&self) -> bool {
+        self.guests.values().any(|guest| !guest.sought.is_empty())
+    }
+
+    /// Takes out those questions of the guests whose keys are `recognized`. That changes only with what is `executed`.
+    pub fn take_sought(
+        &mut self,
+        executed: Vec<Hash>,
+        recognized: impl Fn(&Identity, &[(Identity, Signature)]) -> bool,
+    ) -> Vec<(Identity, Vec<SetId>)> {
+        let is_news = std::mem::replace(&mut self.executed, executed) != self.executed;
+        let seekers = self.guests.iter_mut().filter(|(_, guest)| is_news && !guest.sought.is_empty());
+        let known = seekers.filter(|(from, guest)| recognized(from, &guest.keys));
+        known.map(|(&from, guest)| (from, std::mem::take(&mut guest.sought))).collect()
     }
 
     /// A follower's keys end with its connection.
@@ -79,8 +107,9 @@ impl Lobby {
         if std::mem::replace(&mut self.decided, decided) == decided {
             return Vec::new();
         }
-        let messages = |(from, Guest { keys, questions, .. })| {
-            [Message::Introduce(keys)].into_iter().chain(questions).map(move |message| (from, message))
+        let messages = |(from, Guest { keys, questions, sought, .. })| {
+            let sought = sought.into_iter().map(Message::FetchOpening);
+            [Message::Introduce(keys)].into_iter().chain(sought).chain(questions).map(move |message| (from, message))
         };
         self.guests
             .extract_if(.., |_, guest| guest.keys.iter().any(|(key, _)| accepts(key)))

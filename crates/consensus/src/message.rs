@@ -156,6 +156,8 @@ pub enum Message {
     },
     /// The sender turns a client away until the partition has merged or it has caught up.
     Awaited,
+    /// Signatures that were made in an opened partition, which show that the sender knows of it already.
+    Acquaintance(Vec<Quorum>),
 }
 
 /// Stands for a [`Message::Snapshot`] or [`Message::Export`] that no frame holds.

@@ -116,7 +116,7 @@ impl Openings {
         Some(signed)
     }
 
-    /// Anybody may ask who can name the partition, as for its handovers.
+    /// Anybody may ask who is no [stranger](crate::strangers), as for its handovers.
     pub fn on_fetch(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, known: SetId) {
         if !answer(cx, outbox, from, known) && cx.ledgers().contains(&known.ledger) && self.askers.len() < ASKERS_MAX {
             self.askers.insert((from, known.ledger), known);

@@ -48,6 +48,14 @@ impl Outbox {
         self.send(recipients, Message::Quorum(quorum.clone()));
     }
 
+    pub fn withhold_from(&mut self, peer: &Identity) {
+        self.outputs.retain_mut(|output| {
+            let Output::Send { to, .. } = output else { return true };
+            to.retain(|other| other != peer);
+            !to.is_empty()
+        });
+    }
+
     pub fn emit(&mut self, output: Output) {
         if !self.muted {
             self.outputs.push(output);

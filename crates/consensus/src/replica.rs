@@ -69,6 +69,7 @@ use crate::steps::submitting::submitting;
 use crate::steps::views::views;
 use crate::steps::voting::voting;
 use crate::storage::{Offer, Storage};
+use crate::strangers::Strangers;
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
@@ -109,6 +110,7 @@ pub struct Replica<A, D> {
     rejoin: Rejoin,
     schedule: Schedule,
     storage: Storage<D>,
+    strangers: Strangers,
     subscriptions: Subscriptions,
     verdicts: Verdicts,
     voter: Voter,
@@ -137,6 +139,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         self.openings.keep_if_early(&self.cx, from, &message);
         let is_seated = !is_known && self.lobby.keep(from, &message, self.cx.now.monotonic);
+        let Some(message) = (if is_known { Some(message) } else { self.screen_stranger(from, message) }) else {
+            return;
+        };
         match message {
             Message::Handovers(handovers) => self.on_handovers(from, &handovers),
             Message::FetchLineage(known) => lineage_gaps::send_later(&self.cx, &mut self.outbox, from, known),
@@ -149,7 +154,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::FetchSteps { after, count } => {
                 self.cx.members.on_fetch_steps(from, after, count, &mut self.outbox)
             }
-            Message::Steps { .. } => {}
+            Message::Steps { .. } | Message::Acquaintance(_) => {}
             Message::Line { handover, line } => views!(self).on_line(from, &handover, line),
             Message::Introduce(keys) => self.on_introduction(from, keys),
             Message::SubmitAhead(entry, awaited) => self.on_submit_ahead(from, entry, awaited),
@@ -364,6 +369,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
+        self.greet_guests();
         let outputs = self.take_outputs();
         let mut outputs = egress!(self).filter(outputs);
         outputs.splice(..0, self.new_row());
@@ -682,6 +688,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             rejoin: Rejoin::new(cx.config.nonce, Standings::default()),
             schedule: Schedule::new(now.monotonic),
             storage: Storage::new(disk, &survey),
+            strangers: Strangers::default(),
             subscriptions: Subscriptions::default(),
             verdicts: Verdicts::default(),
             voter: Voter::from_log(survey.acceptor.clone(), cx.ledgers()),

@@ -159,6 +159,12 @@ impl Application for Inventory {
         operated.map(Party::Operator).or_else(|| self.account_of(key).map(Party::account))
     }
 
+    fn has_heard_of(&self, key: &Identity) -> bool {
+        let authorities = self.sides.iter().map(|side| &side.state.summary.authority);
+        let mut indexed = authorities.zip(&self.executed_keys);
+        indexed.any(|(side, index)| side.operators.contains(key) || index.find(side, key, |_| true).is_some())
+    }
+
     fn operates(&self, ledger: LedgerId, key: &Identity) -> bool {
         self.side(ledger).is_some() && self.may_sign(&Author::Operator(ledger), key)
     }

@@ -249,6 +249,11 @@ pub trait Application {
     /// The admitted account or the operator that has this key, and so may follow the partition.
     fn party_of(&self, key: &Identity) -> Option<Party>;
 
+    /// Whether any one side has this key after the last executed block. Its holder then knows that the partition exists.
+    fn has_heard_of(&self, key: &Identity) -> bool {
+        self.party_of(key).is_some()
+    }
+
     /// Whether this is a key of the ledger's operator. One key can operate several ledgers.
     fn operates(&self, ledger: LedgerId, key: &Identity) -> bool {
         self.party_of(key) == Some(Party::Operator(ledger))

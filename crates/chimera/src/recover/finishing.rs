@@ -68,12 +68,17 @@ fn persist(mut round: impl FnMut() -> Result<Option<String>>) -> Result<()> {
     Ok(())
 }
 
+/// An opened partition answers only those who show that they know of it. This does, and hands nothing over.
+fn acquaintance(handover: &Handover) -> Message {
+    Message::Acquaintance(vec![handover.decision.clone()])
+}
+
 /// A handover can't be taken back, so none leaves that would fork the ledger or strand its validators. Returns whether
 /// it has left already.
-fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &Header) -> Result<bool> {
-    let (set, mut has_left) = (&part.set, false);
+fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, to: &Handover) -> Result<bool> {
+    let (set, proof, mut has_left) = (&part.set, acquaintance(to), false);
     persist(|| {
-        let question = (None, RollCall::Ending(set.id, header.clone().into()));
+        let question = (Some(&proof), RollCall::Ending(set.id, to.header.clone().into()));
         let read = |_, answer| if let RollCall::Fit(fit) = answer { Some(fit.for_plan(&part.anchor)) } else { None };
         let fits = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let (any, who) =
@@ -104,9 +109,10 @@ fn ensure_fits(network: &Network, partition: PartitionId, part: &Part, header: &
 }
 
 /// Newcomers would vouch for a chain of which they have seen nothing, and sell its units.
-fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next: &Arc<ValidatorSet>) -> Result<()> {
+fn ensure_successors_have_signed(network: &Network, partition: PartitionId, to: &Handover) -> Result<()> {
+    let (next, proof) = (&to.set, acquaintance(to));
     persist(|| {
-        let answers = call_from_outside(network, partition, &cards(next), None, CALL_WAIT_MAX)?;
+        let answers = call_from_outside(network, partition, &cards(next), Some(&proof), CALL_WAIT_MAX)?;
         let is_lost = |validator: &Identity| Some(answers.get(validator)?.presence.seat(next.id.ledger)?.lost);
         let owing = names([next], |validator| is_lost(validator) != Some(true));
         let complaint =
@@ -118,27 +124,27 @@ fn ensure_successors_have_signed(network: &Network, partition: PartitionId, next
 
 /// Any two quorums share a validator, so only one plan gets past this, however its signers have changed their minds.
 fn gather_pledges(network: &Network, partition: PartitionId, part: &Part, to: &Handover) -> Result<()> {
-    let set = &part.set;
+    let (set, proof) = (&part.set, acquaintance(to));
     persist(|| {
-        let question = (None, RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
+        let question = (Some(&proof), RollCall::Pledge((to.header.clone(), to.decision.clone()).into()));
         let read = |_, answer| matches!(answer, RollCall::Pledged).then_some(());
         let pledged = ask_from_outside((network, partition), &cards(set), question, CALL_WAIT_MAX, read)?;
         let has_pledged = |validator: &Identity| pledged.contains_key(validator);
-        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, part, &to.header)?;
+        let is_done = is_quorum(set, has_pledged) || ensure_fits(network, partition, part, to)?;
         Ok((!is_done)
             .then(|| format!("only these have pledged themselves to it: {}. Repeat this", names([set], has_pledged))))
     })
 }
 
-/// Calls a set, with any news, until a quorum of it has reached a stage.
+/// Calls a set, with the news or a proof of it, until a quorum of it has reached a stage.
 fn await_quorum(
     (network, partition): (&Network, PartitionId),
     set: &Arc<ValidatorSet>,
-    news: Option<&Message>,
+    news: &Message,
     (stage, has_reached): (&str, impl Fn(&Seat) -> bool),
 ) -> Result<()> {
     persist(|| {
-        let answers = call_from_outside(network, partition, &cards(set), news, CALL_WAIT_MAX)?;
+        let answers = call_from_outside(network, partition, &cards(set), Some(news), CALL_WAIT_MAX)?;
         let seat = |validator: &Identity| answers.get(validator).and_then(|answer| answer.presence.seat(set.id.ledger));
         let is_there = |validator: &Identity| seat(validator).is_some_and(&has_reached);
         let complaint = || format!("only these {stage}: {}. Start the others, and repeat this", names([set], is_there));
@@ -157,13 +163,12 @@ pub fn settle_on(network: &Network, plan: &Plan, signatures: &[PathBuf]) -> Resu
     let add = |(&partition, part)| add_up(network, partition, part, &signed).with_context(place(network, partition));
     let handovers = plan.parts.iter().map(add).collect::<Result<Vec<_>>>()?;
     let due = side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, part), handover)| {
-        let has_left =
-            ensure_fits(network, partition, part, &handover.header).with_context(place(network, partition))?;
+        let has_left = ensure_fits(network, partition, part, handover).with_context(place(network, partition))?;
         Ok((!has_left).then_some((partition, part, handover)))
     })?;
     let due = Vec::from_iter(due.into_iter().flatten());
-    for &(partition, part, _) in due.iter().filter(|(_, part, _)| part.may_have_dropped_handover()) {
-        ensure_successors_have_signed(network, partition, &part.next_set).with_context(place(network, partition))?;
+    for &(partition, _, handover) in due.iter().filter(|(_, part, _)| part.may_have_dropped_handover()) {
+        ensure_successors_have_signed(network, partition, handover).with_context(place(network, partition))?;
     }
     // The first goes alone, so that two plans can't each win some of the partitions.
     for due in <[_; 2]>::from(due.split_at(due.len().min(1))) {
@@ -185,17 +190,18 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
     // The set that signed a handover tells its successors.
     side_by_side(&Vec::from_iter(plan.parts.iter().zip(&handovers)), |&((&partition, Part { set, .. }), handover)| {
         let (news, stage) = (Message::Handovers(vec![Arc::new(handover.clone())]), |seat: &Seat| seat.set > set.id);
-        await_quorum((network, partition), set, Some(&news), ("have the new epoch", stage))
+        await_quorum((network, partition), set, &news, ("have the new epoch", stage))
             .with_context(place(network, partition))
     })?;
     if plan.is_preliminary {
         println!("The change of validators is finished. If the ledger still has no quorum, make another plan.");
         return Ok(());
     }
+    let proofs = BTreeMap::from_iter(plan.parts.keys().copied().zip(handovers.iter().map(acquaintance)));
     side_by_side(&Vec::from_iter(&plan.parts), |&(&partition, Part { set, next_set, .. })| {
         let stage = |seat: &Seat| seat.set > set.id && seat.votes;
         let advice = if *next_set == renewed(set) { "" } else { ", whose new validators may need a plan of their own" };
-        await_quorum((network, partition), next_set, None, ("vote in the new epoch", stage))
+        await_quorum((network, partition), next_set, &proofs[&partition], ("vote in the new epoch", stage))
             .with_context(|| place(network, partition)() + advice)
     })?;
     println!("A quorum votes in the new epoch, in each of the ledger's partitions.");
@@ -204,7 +210,8 @@ pub fn finish(path: &Path, signatures: &[PathBuf], genesis: &Path) -> Result<()>
     lists.sort_by_key(|&(&partition, _)| partition == network.base_chain(plan.ledger));
     for to_the_end in [false, true] {
         for &(&partition, pages) in &lists {
-            let is_done = deliver((network, partition), &plan.parts[&partition], pages, to_the_end);
+            let is_done =
+                deliver((network, partition), (&plan.parts[&partition], &proofs[&partition]), pages, to_the_end);
             match (is_done.with_context(place(network, partition))?, network.partition_name(partition)) {
                 _ if !to_the_end => {}
                 (true, name) => println!("The proven bookings of {name} are restored."),

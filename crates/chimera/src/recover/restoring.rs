@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use chimera_consensus::Message;
 use chimera_consensus::witnesses::is_quorum;
 use chimera_inventory::Page;
 use chimera_node::roll::{Outsider, RollCall};
@@ -25,7 +26,7 @@ const POLL: Duration = Duration::from_millis(5);
 /// that awaits a partner.
 pub fn deliver(
     (network, partition): (&Network, PartitionId),
-    part: &Part,
+    (part, acquaintance): (&Part, &Message),
     pages: &[Page],
     to_the_end: bool,
 ) -> Result<bool> {
@@ -39,7 +40,8 @@ pub fn deliver(
         _ => None,
     };
     loop {
-        let answers = outsider.ask(&cards, (None, RollCall::Restore(set.id.ledger, None)), CALL_WAIT_MAX, read)?;
+        let answers =
+            outsider.ask(&cards, (Some(acquaintance), RollCall::Restore(set.id.ledger, None)), CALL_WAIT_MAX, read)?;
         let has = |steps: u64, validator: &Identity| answers.get(validator).is_some_and(|(own, _)| *own >= steps);
         let steps =
             answers.values().map(|&(steps, _)| steps).filter(|&steps| is_quorum(set, |one| has(steps, one))).max();
@@ -65,7 +67,7 @@ pub fn deliver(
         if let Some(page) = next.filter(|_| sent.is_none_or(|at| at.elapsed() >= RESEND)) {
             turn += usize::from(sent.is_some());
             let question = RollCall::Restore(set.id.ledger, Some(page.clone().into()));
-            outsider.ask(&[cards[turn % cards.len()]], (None, question), CALL_WAIT_MAX, read)?;
+            outsider.ask(&[cards[turn % cards.len()]], (Some(acquaintance), question), CALL_WAIT_MAX, read)?;
             sent = Some(Instant::now());
         }
         std::thread::sleep(POLL);

@@ -1,15 +1,67 @@
-//! The inputs of a follower's first visit to an opened partition, which wait in the [`crate::lobby`].
+//! The inputs of those whom an opened partition doesn't know: a follower's first visit, which waits in the [`crate::lobby`],
+//! and whatever [strangers](crate::strangers) send.
 
 use chimera_types::{Application, Disk, Entry, Hash, Identity, Rejection, Signature, Transit};
 
 use super::Replica;
+use crate::context::Context;
+use crate::followers::{KEYS_PER_FOLLOWER_MAX, credential};
 use crate::lobby::Forerunner;
 use crate::mempool::{self, Submitter};
 use crate::steps::contacts::contacts;
 use crate::steps::submitting::submitting;
-use crate::{Message, Refusal};
+use crate::{Config, Message, Refusal, ask_stranger};
+
+/// Whether some side has heard of a key that vouches for the peer. It costs at most one check of a signature.
+fn has_heard_of(cx: &Context, app: &impl Application, peer: &Identity, keys: &[(Identity, Signature)]) -> bool {
+    let (network, first) =
+        (&cx.config.network, keys.iter().take(KEYS_PER_FOLLOWER_MAX).find(|it| app.has_heard_of(&it.0)));
+    first.is_some_and(|(key, signature)| network.scheme().signed(key, &credential(network, peer), signature))
+}
 
 impl<A: Application, D: Disk> Replica<A, D> {
+    /// Takes the message of a peer that is neither a validator nor a follower, and returns it unless that is a stranger's.
+    pub(super) fn screen_stranger(&mut self, from: Identity, message: Message) -> Option<Message> {
+        let is_credential = matches!(message, Message::Introduce(_) | Message::Permit(_) | Message::SubmitAhead(..));
+        if is_credential
+            || self.followers.has_admitted(&from)
+            || !self.strangers.include(&self.cx, &from)
+            || self.strangers.recognize(&self.cx, from, &message)
+        {
+            return Some(message);
+        }
+        // Handovers prove themselves, whoever brings them. Those of a base chain may show who this is.
+        match &message {
+            Message::Handovers(handovers) => self.on_handovers(from, handovers),
+            &Message::FetchOpening(known) => self.lobby.keep_sought(&from, known),
+            _ => {}
+        }
+        if !self.knows(&from)
+            && self.strangers.include(&self.cx, &from)
+            && !(matches!(message, Message::Handovers(_)) && self.strangers.recognize(&self.cx, from, &message))
+        {
+            self.outbox.withhold_from(&from);
+            let Config { network, history, partition, .. } = &self.cx.config;
+            let question = ask_stranger(network, &history.lineages, *partition, &message);
+            question.into_iter().for_each(|question| self.outbox.send([from], question));
+        }
+        None
+    }
+
+    /// Shows the openings to the guests that a side has just heard of.
+    pub(super) fn greet_guests(&mut self) {
+        if !self.lobby.has_seekers() {
+            return;
+        }
+        let executed = self.cx.ledgers().iter().map(|&ledger| self.executor.latest(ledger)).collect();
+        for (from, sought) in
+            self.lobby.take_sought(executed, |from, keys| has_heard_of(&self.cx, &*self.app, from, keys))
+        {
+            self.strangers.acquaint(from);
+            sought.into_iter().for_each(|known| self.openings.on_fetch(&self.cx, &mut self.outbox, from, known));
+        }
+    }
+
     /// Like [`Replica::submit_after`], where those transfers also admit the entry's author. Validators show this follower
     /// nothing until then. If they drop the entry, it is offered as usual once the follower has caught up.
     /// It is [`crate::Output::Dropped`] if that takes seconds.
@@ -32,6 +84,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.reader.admit(&self.cx, from);
         }
         if self.cx.config.partition.is_opened() && keys.iter().all(|(key, _)| self.app.party_of(key).is_none()) {
+            if has_heard_of(&self.cx, &*self.app, &from, &keys) {
+                self.strangers.acquaint(from);
+            }
             self.lobby.seat(from, keys, self.cx.now.monotonic);
         }
     }

@@ -19,7 +19,7 @@ impl<D: Disk> Egress<'_, D> {
         let (cx, mut outputs) = (self.cx, Vec::with_capacity(unfiltered.len()));
         for mut output in unfiltered {
             if let Output::Send { to, message, durable } = &mut output {
-                outputs.extend(self.credentials.introduce_to(cx, to));
+                outputs.extend(self.credentials.precede(cx, message, to));
                 for peer in to.extract_if(.., |peer| disclosure::tells_of_blocks(message) && !self.takes_part(peer)) {
                     let part = disclosure::up_to(message, disclosure::last_height_of(&peer, cx.sets()));
                     outputs.extend(part.map(|message| Output::Send { to: vec![peer], message, durable: *durable }));

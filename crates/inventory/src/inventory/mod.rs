@@ -92,6 +92,8 @@ pub struct Inventory {
     pub sources: Sources,
     pub signatures: Signatures,
     pub key_index: KeyIndex,
+    /// The same for each side, after the last executed block.
+    pub executed_keys: Vec<KeyIndex>,
     /// The batch decoded last.
     pub commands: Commands,
     pub scratch: Scratch,
@@ -156,6 +158,7 @@ impl Inventory {
             network,
             partition,
             catalogs: sides.iter().map(|side| Catalog::of(&side.pools, config.workers())).collect(),
+            executed_keys: sides.iter().map(|_| KeyIndex::default()).collect(),
             config,
             sides: sides.into_iter().map(|side| Track::new(side, root, height)).collect(),
             book: Track::new(book, root, height),

@@ -215,12 +215,13 @@ impl<H: Hook> Common<H> {
                 if links.end_talk(id, &peer) {
                     mailbox.forward(Event::Down(peer), false);
                 }
-                return links.reset(id, peer);
+                return self.worker.report_loss(id, peer);
             }
         } else if is_frame {
             let (is_known, until) = (links.endpoint.knows(&peer), Instant::now() + HANDSHAKE_TIME_MAX);
+            self.worker.answer_for_absent(id, &event);
             if !self.allowances.admit(&event, is_known) {
-                return links.reset(id, peer);
+                return self.worker.report_loss(id, peer);
             }
             self.parked.push_back(Parked { partition: id, event, is_known, until });
             return self.worker.launcher.knock(peer, id);
@@ -234,7 +235,7 @@ impl<H: Hook> Common<H> {
         let now = Instant::now();
         while let Some(Parked { partition, event, is_known, .. }) = self.parked.pop_front_if(|one| one.until <= now) {
             self.allowances.release(&event, is_known);
-            self.worker.tools.links.reset(partition, event.peer());
+            self.worker.report_loss(partition, event.peer());
         }
         while self.sought.pop_front_if(|(until, _)| *until <= now).is_some() {}
     }

@@ -4,6 +4,7 @@
 //! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy and its
 //! ballot isn't lent.
 
+mod absent;
 mod common;
 mod convoys;
 mod housekeeping;
