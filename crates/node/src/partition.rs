@@ -145,7 +145,8 @@ fn open_replica<H: Hook>(
     };
     let app = match launcher.mirrors() {
         false => Inventory::new(network.clone(), partition, inventory).sharing(launcher.decisions.clone()),
-        true => Inventory::mirror(network.clone(), partition, inventory, roles),
+        true => Inventory::mirror(network.clone(), partition, inventory, roles)
+            .holding(keys.iter().map(|(_, key)| key.clone()).collect()),
     };
     let mut checkpoint = handovers.newest()?;
     checkpoint.extend(launcher.checkpoint.iter().flat_map(|given| given.steps(&network, partition)).cloned());

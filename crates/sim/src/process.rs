@@ -318,7 +318,8 @@ impl World {
         let roles = keys.iter().map(|(author, key)| (author.clone(), key.identity())).collect();
         let inventory = match process.validator {
             Some(_) => Inventory::new(self.network.clone(), partition, config).sharing(process.decisions.clone()),
-            None => Inventory::mirror(self.network.clone(), partition, config, roles),
+            None => Inventory::mirror(self.network.clone(), partition, config, roles)
+                .holding(keys.iter().map(|&(_, key)| key.clone()).collect()),
         };
         let config = Config {
             network: self.network.clone(),

@@ -2,6 +2,7 @@
 //!
 //! Everything that is hashed or signed is encoded with borsh, behind a domain string that carries the format version.
 
+mod agreement;
 mod application;
 mod block;
 mod charter;
@@ -36,6 +37,7 @@ mod vote;
 mod vote_encoding;
 mod workers;
 
+pub use agreement::OneTimeKey;
 pub use application::*;
 pub use block::*;
 pub use charter::*;

@@ -4,8 +4,6 @@
 use std::ops::BitXor;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use sha2::{Digest, Sha512};
 
 use crate::memo::Memo;
 use crate::{Hash, Identity, Scheme, Secret};
@@ -37,12 +35,7 @@ impl MacKeys {
         // The same two meet in hundreds of partitions.
         static SHARED: Memo<(Identity, Identity), [u8; 32]> = Memo::new();
         let shared = match scheme {
-            Scheme::Bls => SHARED.get_or((secret.identity(), *peer), || {
-                // An Ed25519 key's scalar is the first half of the SHA-512 of its seed, clamped.
-                let expanded = Sha512::digest(secret.seed());
-                let point = CompressedEdwardsY(peer.0).decompress().filter(|point| !point.is_small_order())?;
-                Some(point.to_montgomery().mul_clamped(std::array::from_fn(|i| expanded[i])).to_bytes())
-            })?,
+            Scheme::Bls => SHARED.get_or((secret.identity(), *peer), || secret.shared_with(peer))?,
             #[cfg(feature = "testing")]
             Scheme::Simulated => [0; 32],
         };

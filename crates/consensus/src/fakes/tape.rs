@@ -68,6 +68,8 @@ pub struct Tape {
     pub admits_all: bool,
     /// Until it has executed a [`Command::Admission`], it knows no account.
     pub awaits_admission: bool,
+    /// Even then, one side has heard of the first.
+    pub has_pulled: bool,
     /// With this, followers are sent extracts. It is the length of those of blocks that have a [`Command::Own`].
     pub extract_bytes: Option<usize>,
     /// The last such blocks.
@@ -95,6 +97,7 @@ impl Default for Tape {
             due_ms: None,
             admits_all: false,
             awaits_admission: false,
+            has_pulled: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
             false_imports: [Hash::ZERO; 4],
@@ -215,6 +218,9 @@ impl Application for Tape {
             .find(|(of, _)| of.identity() == *key && !self.awaits_admission)
             .map(|(_, name)| Party::account(name))
             .or(self.admits_all.then_some(Party::Operator(0)))
+    }
+    fn has_heard_of(&self, key: &Identity) -> bool {
+        self.party_of(key).is_some() || (self.has_pulled && *key == ACCOUNT.identity())
     }
     fn views(&mut self) -> Option<&mut dyn Views> {
         self.extract_bytes.map(|_| self as _)

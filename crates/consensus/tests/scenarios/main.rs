@@ -31,6 +31,7 @@ mod snapshots;
 mod standbys;
 mod standings;
 mod storms;
+mod strangers;
 mod verdicts;
 mod waste;
 

@@ -277,6 +277,11 @@ impl Read {
         if let Some(owner) = self.owner(view).filter(|owner| !app.covers(owner)) {
             return self.without_records_of(&owner, view);
         }
+        if let Some(owner) = self.owner(view).filter(|owner| Read::may_be_veiled(owner, view)) {
+            let admitting = view.shared.own_ledgers.all();
+            let is_on_its_way = view.ledgers().iter().all(|ledger| admitting.contains(ledger));
+            return if is_on_its_way { Progress::Wait(self) } else { self.without_records_of(&owner, view) };
+        }
         if self.may_have_missed_a_recovery(view) {
             self.awaits_partners = true;
             return Progress::Wait(self);

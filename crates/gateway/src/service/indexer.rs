@@ -67,7 +67,12 @@ impl Indexer {
             let parties = members.iter().copied().map(Some).chain([None]);
             synopsis.ends.clear();
             synopsis.ends.extend(parties.filter_map(|party| {
-                let (author, _) = view.shared.authority.signers.get(&party).filter(|(own, _)| app.covers(own))?;
+                let (author, _) = view
+                    .shared
+                    .authority
+                    .signers
+                    .get(&party)
+                    .filter(|(own, _)| app.covers(own) && !app.is_unsure_of(own))?;
                 let audience = match author {
                     Author::Account(name) => Audience::Account(name),
                     Author::Operator(ledger) => Audience::Ledger(*ledger),

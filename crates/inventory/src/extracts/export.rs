@@ -12,8 +12,9 @@ use chimera_ops::sections::Flagged;
 use chimera_types::{Alias, Hash, Height, Piece, Rules, ValidatorSet, encode};
 
 use crate::channels::ChannelStatus;
-use crate::extracts::extract::{Holder, Keys};
+use crate::extracts::extract::Holder;
 use crate::extracts::frozen::Audience;
+use crate::extracts::keys::Keys;
 use crate::policy::policies::Policies;
 use crate::records::format::{Ordinal, Pruned};
 use crate::state::book::{Book, BookSummary};
@@ -99,7 +100,7 @@ impl PublicState {
 pub struct PublicSide {
     pub settled: Height,
     pub unsettled: Vec<Height>,
-    pub keys: Option<Keys>,
+    pub keys: Keys,
     pub set: Arc<ValidatorSet>,
     pub channels: Vec<(Alias, ChannelStatus)>,
     pub policies: Policies,

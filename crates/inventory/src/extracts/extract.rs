@@ -13,11 +13,11 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_ops::codec::{Var, append};
 use chimera_types::merkle::{self, Tree};
-use chimera_types::{Alias, Hash, Identity, PartitionId, Rules, ValidatorSet};
+use chimera_types::{Alias, Hash, PartitionId, Rules, ValidatorSet};
 
 use crate::channels::ChannelStatus;
+use crate::extracts::keys::Keys;
 use crate::extracts::sparse::Sparse;
-use crate::policy::authority::Authority;
 use crate::policy::holders::HolderNews;
 use crate::policy::hush::Hearing;
 use crate::policy::openings::SidesNews;
@@ -133,7 +133,7 @@ pub struct SideNews {
     /// See [`super::effects`].
     pub effects: Vec<u8>,
     pub next_set: Option<Arc<ValidatorSet>>,
-    pub keys: Option<Keys>,
+    pub keys: Keys,
     /// By peer, those that are new or have changed.
     pub channels: Vec<(Alias, ChannelStatus)>,
     /// The ordinals of the holds that have lapsed.
@@ -174,31 +174,6 @@ pub struct BookNews {
     /// It follows the others from rules 3 on.
     #[borsh(skip)]
     pub recount: Recount,
-}
-
-/// Who may sign. Caps and suspensions are left out.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Keys {
-    operators: Vec<Identity>,
-    accounts: Vec<(String, Vec<Identity>)>,
-}
-
-impl Keys {
-    /// What `new` has that `old` lacks, if anything.
-    pub fn between(old: Option<&Authority>, new: &Authority) -> Option<Keys> {
-        let had = |name: &String| old.and_then(|old| old.accounts.get(name)).map(|account| &account.identities);
-        let changed = new.accounts.iter().filter(|(name, account)| had(name) != Some(&account.identities));
-        let accounts: Vec<_> = changed.map(|(name, account)| (name.clone(), account.identities.clone())).collect();
-        let is_news = !accounts.is_empty() || old.is_none_or(|old| old.operators != new.operators);
-        is_news.then(|| Keys { operators: new.operators.clone(), accounts })
-    }
-
-    pub fn apply(self, authority: &mut Authority) {
-        authority.operators = self.operators;
-        for (name, identities) in self.accounts {
-            authority.accounts.entry(name).or_default().identities = identities;
-        }
-    }
 }
 
 /// An account as the book knows it.

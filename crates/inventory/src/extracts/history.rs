@@ -13,7 +13,8 @@ use chimera_types::{Alias, Hash, Height, LedgerId, PartitionId, ValidatorSet};
 use crate::config::HOT_CHUNKS_DEFAULT;
 use crate::extracts::effects::Packer;
 use crate::extracts::extract;
-use crate::extracts::extract::{Keys, Part, SideNews, StarNews};
+use crate::extracts::extract::{Part, SideNews, StarNews};
+use crate::extracts::keys::Keys;
 use crate::extracts::recent::{Recent, Retired};
 use crate::extracts::sparse::{self, Sparse};
 use crate::policy::authority::Authority;
@@ -40,6 +41,8 @@ pub struct Source {
     pub book: Option<BookSource>,
     /// Its accounts have a part, whatever they did.
     pub roster: Option<Arc<Authority>>,
+    /// If the parts aren't in the order of the names: whose each is.
+    pub order: Box<[u16]>,
     pub standings: Vec<Listed>,
     pub openings: BTreeMap<Author, SidesNews>,
 }
@@ -209,9 +212,14 @@ impl Side {
         all
     }
 
-    pub fn news(&self, before: &SideMark, effects: Vec<u8>, next_set: Option<Arc<ValidatorSet>>) -> SideNews {
+    pub fn news(
+        &self,
+        before: &SideMark,
+        effects: Vec<u8>,
+        next_set: Option<Arc<ValidatorSet>>,
+        keys: Keys,
+    ) -> SideNews {
         let (old, new, pools) = (&before.summary, &self.summary, self.pools.mark());
-        let has_new_authority = !Arc::ptr_eq(&old.authority, &new.authority);
         let statuses = new.channels.touched().map(|(&peer, channel)| (peer, channel.status(self.ledger)));
         let channels = statuses
             .filter(|(peer, status)| old.channels.get(peer).is_none_or(|old| old.status(self.ledger) != *status));
@@ -219,7 +227,7 @@ impl Side {
             new_pools: (before.pools.count..pools.count).map(|pool| self.pools.name_text(pool)).collect(),
             effects,
             next_set,
-            keys: has_new_authority.then(|| Keys::between(Some(&old.authority), &new.authority)).flatten(),
+            keys,
             channels: self.by_alias(channels),
             lapsed: new.lapses.beyond(&old.lapses).map(Var).collect(),
             policies: new.v2.policies.changes(),

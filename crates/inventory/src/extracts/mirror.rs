@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{Hash, Height, Identity, LedgerId, encode};
+use chimera_types::{Hash, Height, Identity, LedgerId, Secret, encode};
 
 use crate::extracts::extract::Extract;
 
 pub struct Mirror {
     /// Whom the gateway acts for, each with its key.
     pub roles: Vec<(Author, Identity)>,
+    /// Those keys' secrets, with which it reads an opened partition's letters.
+    pub secrets: Vec<Secret>,
     /// Those of them whose records it lacks some of, since their keys weren't accepted at the time.
     pub gaps: Vec<Author>,
     /// For each block that the log should have: its height, the root of its extracts, and the positions of the parts that
@@ -20,7 +22,7 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn new(roles: Vec<(Author, Identity)>) -> Mirror {
-        Mirror { roles, gaps: Vec::new(), applied: BTreeMap::new() }
+        Mirror { roles, secrets: Vec::new(), gaps: Vec::new(), applied: BTreeMap::new() }
     }
 
     pub fn forget(&mut self, up_to: Height) {

@@ -6,6 +6,7 @@ pub mod export;
 pub mod extract;
 pub mod frozen;
 pub mod history;
+pub mod keys;
 pub mod legs;
 pub mod mirror;
 pub mod parts;

@@ -29,7 +29,18 @@ impl Source {
                 names.push(name);
             }
         }
-        names
+        match &*self.order {
+            [] => names,
+            order => order.iter().map(|&at| names[usize::from(at)]).collect(),
+        }
+    }
+
+    /// Puts the accounts in a secret order, so that a part's position tells nothing of the others' names.
+    pub fn shuffle(&mut self) {
+        let names = self.accounts();
+        let mut order = Vec::from_iter((0..names.len() as u16).filter(|_| names.len() > 1));
+        order.sort_by_cached_key(|&at| Hash::of("chimera/6/order", &(self.secret, names[usize::from(at)])));
+        self.order = order.into();
     }
 }
 

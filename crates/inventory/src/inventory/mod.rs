@@ -121,6 +121,12 @@ impl Inventory {
         Inventory { mirror: Some(Mirror::new(roles)), ..Inventory::new(network, partition, config) }
     }
 
+    /// Gives a mirror the secrets of its keys. Without them it learns of no account in an opened partition.
+    pub fn holding(mut self, secrets: Vec<chimera_types::Secret>) -> Inventory {
+        self.mirror = self.mirror.map(|mirror| Mirror { secrets, ..mirror });
+        self
+    }
+
     /// Lets its imports rest on what the same validator's other replicas have verified.
     pub fn sharing(self, decisions: Decisions) -> Inventory {
         Inventory { sources: Sources::sharing(decisions), ..self }

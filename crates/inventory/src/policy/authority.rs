@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::Identity;
+use chimera_types::{Height, Identity};
+
+use crate::storage::Tree;
 
 pub const ACCOUNTS_MAX: usize = 4_096;
+
+/// For each account, the height at which a side of an opened partition first heard of it. Older rules have left none.
+pub type KnownSince = Tree<String, Height>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {

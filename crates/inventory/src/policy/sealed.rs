@@ -6,6 +6,9 @@ use chimera_types::Hash;
 
 use crate::storage::Tree;
 
+/// Any account fits, so the length shows nothing.
+pub const SEALED_BYTES: usize = 384;
+
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sealed {
     /// See [`id_of`].
@@ -27,6 +30,16 @@ pub struct Seals {
 
 pub fn id_of(key: &Hash) -> Hash {
     Hash::of("chimera/2/seal-id", key)
+}
+
+/// Encrypts or decrypts, with a keyed hash of a counter as the key stream. It proves nothing of who wrote it.
+pub fn cipher(key: &Hash, nonce: &Hash, text: &[u8]) -> Vec<u8> {
+    let stream = (0u8..).flat_map(|counter| Hash::of("chimera/2/seal-stream", &(key, nonce, counter)).0);
+    stream
+        .zip(text.iter().chain(std::iter::repeat(&0)))
+        .take(SEALED_BYTES)
+        .map(|(stream, byte)| stream ^ byte)
+        .collect()
 }
 
 /// A bitmap by pool number. Only a base chain has any. Rules 4 add none, and list [holders](super::holders) instead.

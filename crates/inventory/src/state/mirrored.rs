@@ -1,9 +1,9 @@
 //! What a mirror is told of the book, in place of working it out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::LedgerId;
+use chimera_types::{Height, LedgerId};
 use rpds::RedBlackTreeMapSync;
 
 /// What a mirror is told of the book, in place of working it out.
@@ -13,6 +13,8 @@ pub struct MirroredBook {
     /// Those of its own accounts that may store no more.
     pub full: BTreeSet<String>,
     pub standings: Standings,
+    /// For its own accounts: the last block or snapshot without their part, while it didn't know them to exist.
+    pub unshown: BTreeMap<String, Height>,
 }
 
 impl MirroredBook {

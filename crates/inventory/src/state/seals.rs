@@ -12,14 +12,12 @@ use chimera_types::{Hash, Identity, LedgerId, encode};
 
 use crate::channels::Item;
 use crate::policy::authority::{ACCOUNTS_MAX, Account, Authority};
-use crate::policy::sealed::{Sealed, Seals, id_of};
+use crate::policy::sealed::{SEALED_BYTES, Sealed, Seals, cipher, id_of};
 use crate::state::side::{Side, SideSummary};
 use crate::storage::Tree;
 
 pub const REVEAL_TAG: u8 = 6;
 pub const REVEAL_WORK: u64 = 100;
-/// Any account fits, so the length shows nothing.
-const SEALED_BYTES: usize = 384;
 
 /// Gives a partition the key to one account's seals.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -39,16 +37,6 @@ pub struct SealKeys {
 /// It names the ledger, so that a partner can't have an account revealed by copying its tags.
 pub fn tag(ledger: LedgerId, name: &str, identity: &Identity) -> Hash {
     Hash::of("chimera/2/seal-tag", &(ledger, name, identity))
-}
-
-/// Encrypts or decrypts, with a keyed hash of a counter as the key stream. The channel proves who sent it.
-fn cipher(key: &Hash, nonce: &Hash, text: &[u8]) -> Vec<u8> {
-    let stream = (0u8..).flat_map(|counter| Hash::of("chimera/2/seal-stream", &(key, nonce, counter)).0);
-    stream
-        .zip(text.iter().chain(std::iter::repeat(&0)))
-        .take(SEALED_BYTES)
-        .map(|(stream, byte)| stream ^ byte)
-        .collect()
 }
 
 impl Sealed {

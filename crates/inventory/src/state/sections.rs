@@ -32,6 +32,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "invited_sides" => invited_sides,
     "kept_pages" => kept_pages,
     "keyless_orders" => v2.orders.keyless,
+    "known_since" => known_since,
     "last_terms" => last_terms,
     "later_closures" => later_closures,
     "mending" => mending,

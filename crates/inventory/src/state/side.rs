@@ -12,7 +12,7 @@ use crate::channels::table::Channels;
 use crate::channels::{Channel, Item, OpenTransfer};
 use crate::config::Config;
 use crate::policy::approvals::Approvals;
-use crate::policy::authority::{Account, Authority};
+use crate::policy::authority::{Account, Authority, KnownSince};
 use crate::policy::claims::Pulls;
 use crate::policy::departures::Departures;
 use crate::policy::expiry::Lapses;
@@ -89,6 +89,7 @@ pub struct SideSummary {
     /// Those after it, oldest first.
     pub unsettled: Vec<Unsettled>,
     pub authority: Arc<Authority>,
+    pub known_since: KnownSince,
     /// The validators of the next block.
     pub set: Arc<ValidatorSet>,
     /// A base chain has one to each of the ledger's other partitions. Those may still have [old ones](crate::state::fences) to
@@ -216,6 +217,7 @@ impl Side {
             settled: 0,
             unsettled: Vec::new(),
             authority: Arc::new(authority),
+            known_since: KnownSince::default(),
             set: network.set_at_origin(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),
             base_handovers: Arc::default(),

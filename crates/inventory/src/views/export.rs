@@ -15,8 +15,9 @@ use crate::extracts::export::{
     Directory, Export, Guide, Index, Indexed, IndexedShare, Origin, PrivateState, PublicSections, PublicSide,
     PublicState, SNAPSHOTS_CACHED,
 };
-use crate::extracts::extract::{Holder, Keys, shown_to};
+use crate::extracts::extract::{Holder, shown_to};
 use crate::extracts::frozen::{Audience, Part, later};
+use crate::extracts::keys::Keys;
 use crate::extracts::shares;
 use crate::extracts::shares::Reader;
 use crate::inventory::Inventory;
@@ -37,7 +38,7 @@ impl Inventory {
             revocations: (side.summary.v2.orders.count(), progress.done),
             settled: side.summary.settled,
             unsettled: side.summary.unsettled.iter().map(|block| block.height).collect(),
-            keys: Keys::between(None, &side.summary.authority),
+            keys: Keys::Unchanged,
             set: side.summary.set.clone(),
             channels: side.by_alias(side.summary.channels.iter().map(|(&peer, end)| (peer, end.status(side.ledger)))),
         };
@@ -48,7 +49,8 @@ impl Inventory {
             Some(_) => book.summary.mirrored.first_deadline_ms,
             None => book.first_deadline_ms().map(|ms| ms.next_multiple_of(STEP_MS)),
         };
-        let state = PublicState {
+        let keys = Vec::from_iter(self.sides.iter().map(|side| side.state.all_keys(self.mirror.is_some())));
+        let mut state = PublicState {
             rules: book.summary.rules,
             extracts,
             era: book.summary.era,
@@ -63,7 +65,10 @@ impl Inventory {
                 &Vec::from_iter(self.sides.iter().map(|side| &side.state.summary)),
             ),
         };
-        Box::new(move || later(PublicState { deadlines: deadlines.all(), ..state })())
+        Box::new(move || {
+            state.sides.iter_mut().zip(keys).for_each(|(side, keys)| side.keys = keys());
+            later(PublicState { deadlines: deadlines.all(), ..state })()
+        })
     }
 
     pub(crate) fn private_state(&self, author: Author, standings: &[Listed]) -> PrivateState {
@@ -102,6 +107,9 @@ impl Inventory {
             index(Author::Account(name.clone()), number.map(|&number| Reader::Account(number.into())))
         });
         let mut indexes: Vec<_> = operators.chain(accounts).collect();
+        if self.sides[0].state.is_veiled() {
+            indexes[self.sides.len()..].sort_by_key(|index| index.salt);
+        }
         let fill = move || {
             let positions: BTreeMap<_, _> =
                 indexes.iter().enumerate().filter_map(|(at, index)| Some((index.reader?, at))).collect();

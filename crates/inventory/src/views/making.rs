@@ -67,7 +67,9 @@ impl Inventory {
             let next_set = next_sets.iter().find(|set| set.id.ledger == side.state.ledger).cloned();
             let PoolsMark { count, journal, .. } = side.state.pools.mark();
             let effects = self.history.packer.pack(side.state.pools.effects(part.journal..journal), count);
-            news.push(side.state.news(side.start(), effects, next_set));
+            let old = side.start().summary.authority.clone();
+            let keys = side.state.tell_keys(&old, draft.height);
+            news.push(side.state.news(side.start(), effects, next_set, keys));
             sides.push(side.state.source(side.start()));
             side.state.commit_heads(link.set, draft.height);
         }
@@ -101,7 +103,7 @@ impl Inventory {
         let mut public = Vec::new();
         append(&mut public, &Public { rules, sides: news, book: book_news, heads, sequel });
         let public = Bytes::copy_from_slice(&public);
-        let source = Source {
+        let mut source = Source {
             height: draft.height,
             time_ms: draft.time_ms,
             public,
@@ -110,9 +112,13 @@ impl Inventory {
             sides,
             book,
             roster,
+            order: Box::default(),
             standings,
             openings: first.state.summary.openings.news(&first.start().summary.openings, first.state.ledger),
         };
+        if first.state.is_veiled() {
+            source.shuffle();
+        }
         let own =
             source.book.as_ref().map_or_else(OwnRecords::new, |book| self.records_in_book(book, &BTreeMap::new()));
         let mut lists = std::mem::take(&mut self.history.lists);

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Alias, Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
+use chimera_types::{Alias, Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Secret, Served};
 
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
+use crate::extracts::keys::Keys;
 use crate::extracts::mirror::Mirror;
 use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
@@ -32,7 +33,7 @@ const RECORD_BYTES: u64 = 32;
 const DEADLINE_BYTES: u64 = 128;
 
 impl Side {
-    fn mirror(&mut self, news: SideNews) -> Result<(), String> {
+    fn mirror(&mut self, news: SideNews, secrets: &[Secret]) -> Result<(), String> {
         if !self.pools.try_pruning(&news.pruned) {
             return Err("the extract prunes pools that aren't retired".into());
         }
@@ -52,7 +53,9 @@ impl Side {
         }
         let summary = &mut self.summary;
         news.next_set.or(news.star.first_set).into_iter().for_each(|set| summary.set = set);
-        news.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
+        if !matches!(news.keys, Keys::Unchanged) {
+            news.keys.apply(Arc::make_mut(&mut summary.authority), &mut summary.known_since, secrets);
+        }
         news.policies.into_iter().for_each(|(pool, policy)| summary.v2.policies.set(pool, policy));
         summary.v2.orders = Orders::counted(news.orders.0);
         news.star.siblings.into_iter().for_each(|(peer, sibling)| *summary.siblings.get_mut(peer) = sibling);
@@ -70,16 +73,26 @@ impl Side {
 impl Inventory {
     /// Whether it has all of a party's records. A validator does.
     pub fn covers(&self, author: &Author) -> bool {
-        self.mirror
-            .as_ref()
-            .is_none_or(|mirror| mirror.authors().any(|own| own == author) && !mirror.gaps.contains(author))
+        let sides = self.sides.iter().map(|side| &side.decided().summary);
+        self.mirror.as_ref().is_none_or(|mirror| {
+            mirror.authors().any(|own| own == author)
+                && !mirror.gaps.contains(author)
+                && self.book.decided().summary.mirrored.has_missed(author, sides) != Some(true)
+        })
+    }
+
+    /// Whether this is a mirror of an opened partition that can't tell if it covers an account. Either some side has yet to hear
+    /// of that, or it has never had this mirror's keys for it.
+    pub fn is_unsure_of(&self, author: &Author) -> bool {
+        let mut sides = self.sides.iter().map(|side| &side.decided().summary.authority.accounts);
+        let Author::Account(name) = author else { return false };
+        self.mirror.is_some() && self.sides[0].state.is_veiled() && !sides.all(|known| known.contains_key(name))
     }
 
     /// Whether a key that was out of favour for a while is accepted again. A mirror must then start from an empty disk.
     pub fn has_gap_to_fill(&self) -> bool {
-        self.mirror
-            .iter()
-            .any(|mirror| mirror.gaps.iter().any(|author| self.is_entitled(&mirror.keys_of(author), author)))
+        let can_fill = |mirror: &Mirror, own| !self.covers(own) && self.is_entitled(&mirror.keys_of(own), own);
+        self.mirror.iter().any(|mirror| mirror.authors().any(|own| can_fill(mirror, own)))
     }
 
     /// For tests, which play a faulty leader. The next extract says that its block has appended this many more records.
@@ -121,7 +134,7 @@ impl Inventory {
         };
         let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
         for (part, news) in place.parts.iter().zip(sides) {
-            self.sides[part.slot].state.mirror(news)?;
+            self.sides[part.slot].state.mirror(news, self.mirror.as_ref().map_or(&[], |mirror| &mirror.secrets))?;
         }
         if let Sequel::RewindTo(cut, tail) = &sequel {
             Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.tails).insert(cut.plan, tail.clone());
@@ -184,8 +197,11 @@ impl Inventory {
             (place.trades || author.operator().is_some())
                 && may_have_records(author, self.sides.iter().map(|side| &side.state))
         };
-        let lacking = shown.iter().filter(|(author, part)| part.is_none() && exists(author));
-        let lacking: Vec<_> = lacking.map(|(author, _)| author.clone()).collect();
+        let absent = shown.iter().filter(|(_, part)| part.is_none()).map(|(author, _)| author.clone());
+        let (lacking, unknown): (Vec<_>, Vec<_>) = absent.partition(exists);
+        if place.trades && self.sides[0].state.is_veiled() {
+            self.book.state.summary.mirrored.note_unshown(unknown, draft.height);
+        }
         let concerns = Concerns { prunes: self.has_pruned(&place), ..Concerns::default() };
         self.note_block(&place, draft, block);
         let frozen = (sequel == Sequel::Snapshot && place.trades && next_sets.is_empty())

@@ -10,6 +10,7 @@ pub mod making;
 pub mod mirror;
 pub mod restore;
 pub mod standings;
+pub mod veil;
 
 use bytes::Bytes;
 use chimera_ops::Author;

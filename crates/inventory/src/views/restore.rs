@@ -66,8 +66,10 @@ impl Inventory {
     pub(crate) fn freeze_mirror(&mut self, extracts: Hash, lacking: &[Author]) -> Box<dyn Frozen> {
         let undecided = self.blocks.values().flat_map(|block| &block.lacking);
         let lacking: Vec<_> = undecided.chain(lacking).collect();
-        let authors =
-            self.mirror.iter().flat_map(Mirror::authors).filter(|own| self.covers(own) && !lacking.contains(own));
+        let (book, sides) = (&self.book.state.summary.mirrored, || self.sides.iter().map(|side| &side.state.summary));
+        let is_whole =
+            |own: &&Author| self.covers(own) && !lacking.contains(own) && book.has_missed(own, sides()) == Some(false);
+        let authors = self.mirror.iter().flat_map(Mirror::authors).filter(is_whole);
         let standings = self.standings(true);
         let parties = authors.map(|author| self.private_state(author.clone(), &standings)).collect();
         let with_keys = self.network.ledgers_of(self.partition).to_vec();
@@ -85,7 +87,8 @@ impl Inventory {
 
     /// Restores a mirror from the blobs after the first.
     pub(crate) fn thaw_mirror(&self, root: &Header, reader: &mut BlobReader) -> Result<Inventory, String> {
-        let mut mirror = Mirror::new(self.mirror.as_ref().ok_or("the snapshot is a gateway's")?.roles.clone());
+        let Mirror { roles, secrets, .. } = self.mirror.as_ref().ok_or("the snapshot is a gateway's")?;
+        let mut mirror = Mirror { secrets: secrets.clone(), ..Mirror::new(roles.clone()) };
         let (Contents { parties, with_keys, shares }, public): (_, PublicState) = (reader.value()?, reader.value()?);
         let (mut book, mut sides) = Inventory::empty_state(&self.network, self.partition, &self.config);
         reader.rules = public.rules;
@@ -104,7 +107,7 @@ impl Inventory {
             (summary.rules, summary.book, summary.settled, summary.set) =
                 (public.rules, root.hash(), saved.settled, saved.set);
             summary.unsettled = saved.unsettled.into_iter().map(|height| Unsettled { height, effects: 0..0 }).collect();
-            saved.keys.into_iter().for_each(|keys| keys.apply(Arc::make_mut(&mut summary.authority)));
+            saved.keys.apply(Arc::make_mut(&mut summary.authority), &mut summary.known_since, secrets);
             (summary.v2.policies, summary.v2.orders) = (saved.policies, Orders::counted(saved.revocations.0));
             book.summary.v2.revoking[slot] = Progress::counted(saved.revocations.1);
             let operator = parties.iter().find(|party| party.author == Author::Operator(*ledger));
@@ -126,9 +129,12 @@ impl Inventory {
             party.holders.iter().for_each(|holder| summary.mirror_holder(holder));
             summary.mirrored.full.extend(party.holders.iter().filter(|_| is_full).map(|own| own.name.clone()));
         }
-        let exists = |author: &&Author| may_have_records(author, sides.iter());
-        let lacking = mirror.authors().filter(exists).filter(|own| parties.iter().all(|party| party.author != **own));
-        mirror.gaps = lacking.cloned().collect();
+        let absent = mirror.authors().filter(|own| parties.iter().all(|party| party.author != **own));
+        let (gaps, unknown) = absent.cloned().partition(|author| may_have_records(author, sides.iter()));
+        mirror.gaps = gaps;
+        if sides[0].is_veiled() {
+            summary.mirrored.note_unshown(unknown, root.draft.height);
+        }
 
         let (network, config, place) = (self.network.clone(), self.config.clone(), (root.hash(), root.draft.height));
         let mut restored =

@@ -147,6 +147,80 @@ fn a_gateway_that_follows_before_its_account_is_known_has_no_gap() {
     assert_eq!(gateway.app.read_account(AIR, RIVAL).unwrap().max_units, Some(7));
 }
 
+/// Both accounts have booked in the pair.
+fn shared_market() -> Market {
+    let mut market = Market::new();
+    for account in [acme(), rival()] {
+        assert_eq!([AIR, RAIL].map(|ledger| market.pull(ledger, account.clone())), [None; 2]);
+        assert_eq!(market.book(account, &[AIR, RAIL], "seat", 1), None);
+    }
+    market
+}
+
+#[test]
+fn a_gateway_is_sent_neither_the_name_nor_a_key_of_a_rival_that_books_beside_it() {
+    let mut market = shared_market();
+    let keys = [101, 102].map(|seed| secret(seed).identity());
+    market.by("air", json!({"op": "admit_account", "account": RIVAL, "identities": keys}));
+    for (role, is_told) in [(acme(), false), (rival(), true), (operator(AIR), true)] {
+        let [mut early, mut late] = [(); 2].map(|()| Gateway::of("air+rail", std::slice::from_ref(&role)));
+        early.follow(&market.pair, market.pair.blocks.len() as Height);
+        late.restore(&mut market.pair, 0);
+        for gateway in [early, late] {
+            assert!(gateway.app.covers(&role.0));
+            assert_eq!(gateway.was_sent(RIVAL.as_bytes()), is_told, "{role:?}");
+            assert!(!keys.iter().any(|key| gateway.was_sent(&key.0)));
+            assert_eq!(
+                gateway.app.read_account(AIR, RIVAL),
+                market.pair.app.read_account(AIR, RIVAL).filter(|_| is_told)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_parts_position_does_not_follow_from_the_accounts_names() {
+    let mut market = shared_market();
+    let position = |_| {
+        let block = market.pair.commit(Vec::new());
+        let extract = market.pair.app.extract(&block, &[secret(ACCOUNT_SEED).identity()]).unwrap();
+        // The public part, the number of leaves and that of the parts come first.
+        <(Vec<u8>, u32, u32, u32) as borsh::BorshDeserialize>::deserialize(&mut &extract[..]).unwrap().3
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..20).map(position)), [3, 4].into());
+}
+
+#[test]
+fn a_validator_that_withholds_an_accounts_parts_from_the_first_on_is_found_out() {
+    let (market, mut gateway) = (shared_market(), Gateway::of("air+rail", &[rival()]));
+    let mut headers = Vec::from_iter(market.pair.blocks.values().map(|block| &block.header));
+    headers.sort_by_key(|header| header.draft.height);
+    let mut apply = |header: &Header| gateway.app.apply(header, &market.pair.app.extract(&header.hash(), &[]).unwrap());
+    assert!(headers.into_iter().find_map(|header| apply(header).err()).unwrap().contains("lacks the part"));
+}
+
+#[test]
+fn a_gateway_whose_key_is_added_later_finds_its_gap_and_has_none_after_a_fresh_start() {
+    let (mut market, roles) = (shared_market(), [acme(), (rival().0, 102)]);
+    let [mut following, mut restored, mut fresh] = [(); 3].map(|()| Gateway::of("air+rail", &roles));
+    following.follow(&market.pair, market.pair.blocks.len() as Height);
+    restored.restore(&mut market.pair, 0);
+    assert!([&following, &restored].iter().all(|gateway| gateway.app.is_unsure_of(&rival().0)));
+    let keys = [101, 102].map(|seed| secret(seed).identity());
+    for ledger in ["air", "rail"] {
+        market.by(ledger, json!({"op": "admit_account", "account": RIVAL, "identities": keys}));
+    }
+    let standing = |gateway: &mut Gateway| {
+        gateway.follow(&market.pair, market.pair.blocks.len() as Height);
+        assert!(!gateway.app.is_unsure_of(&rival().0));
+        (gateway.app.covers(&rival().0), gateway.app.has_gap_to_fill())
+    };
+    assert_eq!(
+        [&mut following, &mut restored, &mut fresh].map(standing),
+        [(false, true), (false, true), (true, false)]
+    );
+}
+
 #[test]
 fn a_partition_hears_of_an_account_from_its_first_pull_on() {
     let (mut market, keys) = (Market::new(), [secret(101).identity()]);

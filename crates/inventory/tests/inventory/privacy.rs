@@ -62,11 +62,16 @@ impl Gateway {
         };
         let keys = roles.iter().map(|(author, seed)| (author.clone(), secret(*seed).identity())).collect();
         let app = Inventory::mirror(NETWORK.clone(), NETWORK.combination_named(partition).unwrap(), config, keys);
+        let app = app.holding(roles.iter().map(|(_, seed)| secret(*seed).clone()).collect());
         Gateway { app, roles: roles.into(), height: 0, received: Vec::new() }
     }
 
     fn keys(&self) -> Vec<Identity> {
         self.roles.iter().map(|(_, seed)| secret(*seed).identity()).collect()
+    }
+
+    pub fn was_sent(&self, bytes: &[u8]) -> bool {
+        self.received.windows(bytes.len()).any(|window| window == bytes)
     }
 
     /// Applies the chain's blocks up to `last`, which are all committed.

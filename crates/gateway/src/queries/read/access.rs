@@ -40,6 +40,14 @@ impl Read {
         self.conclude(Answer::error(None, error), claim)
     }
 
+    /// Whether an account may have booked in this opened partition under other keys than this gateway's. Only the base chains
+    /// can tell that it hasn't.
+    pub(super) fn may_be_veiled(owner: &Author, view: ReadView) -> bool {
+        let (shared, base) = (view.shared, |&ledger: &_| view.network.base_chain(ledger));
+        let can_tell = |base| shared.runs(base) && !shared.health.is_turned_away_from(base);
+        view.replica.app().is_unsure_of(owner) && !shared.sides.strangers(view.partition).iter().map(base).any(can_tell)
+    }
+
     /// `lacking` is what the answer says isn't admitted.
     pub(super) fn conclude(&self, answer: Answer, lacking: Option<Claim>) -> Progress {
         match lacking.filter(|_| self.consistency == Consistency::Latest) {
