@@ -25,4 +25,5 @@ mod searching;
 mod selections;
 mod setbacks;
 mod site;
+mod strangers;
 mod unreported;

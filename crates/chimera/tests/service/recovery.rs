@@ -10,7 +10,7 @@ mod late;
 mod mishaps;
 mod partners;
 mod refuting;
-mod sides;
+pub mod sides;
 mod tokens;
 
 use std::collections::BTreeSet;

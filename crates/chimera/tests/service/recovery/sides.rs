@@ -14,7 +14,7 @@ const LEDGERS: [&str; 4] = ["air", "bus", "hotel", "rail"];
 const UNITS: usize = 24;
 
 /// The hotel has these validators, and `r` runs the other ledgers. Each ledger has the shared pool `seats`.
-fn open_site(hotel: &[&str]) -> Site {
+pub fn open_site(hotel: &[&str]) -> Site {
     let rows = hotel.iter().map(|&name| (name, "0,0,1,0".into())).chain([("r", "1,1,0,1".into())]);
     let mut site = Site::generate_for(&LEDGERS.join(","), &Vec::from_iter(rows));
     site.start_all();
@@ -32,14 +32,14 @@ fn bundle(key: &str, partition: &str) -> Value {
 }
 
 impl Site {
-    fn book_in(&self, key: &str, partition: &str) -> Value {
+    pub fn book_in(&self, key: &str, partition: &str) -> Value {
         let outcome = self.settle(&bundle(key, partition));
         assert_eq!(outcome["status"], "committed", "{outcome}");
         outcome
     }
 
     /// Opens only the hotel's side.
-    fn stock_suites(&self, partition: &str) {
+    pub fn stock_suites(&self, partition: &str) {
         self.write("suites.csv", format!("ledger,pool,units,partition\nhotel,suites,0-1,{partition}"));
         self.run("hotel", "stock import suites.csv").ok();
     }
