@@ -325,18 +325,21 @@ impl World {
     }
 
     /// Once nothing is on its way: a partition accepts exactly those keys of accounts that all of its ledgers admit.
+    /// In an opened one, a gateway knows of no rival's.
     pub fn check_keys(&self, partition: PartitionId) -> Verdict {
         let ledgers = self.network.ledgers_of(partition);
         for seat in self.witnesses(partition, ledgers[0]) {
             let Some(replica) = self.replica(seat) else { continue };
             for author in ACCOUNTS.map(|name| Author::Account(name.into())) {
+                let is_gateway = self.processes[seat.process].validator.is_none();
+                let is_veiled = is_gateway && partition.is_opened() && !self.acts_for(seat.process, &author);
                 for key in KEYS.ring(&author).iter().map(|secret| secret.identity()) {
                     let admits = |ledger| {
                         self.rules.admits(ledger, &author, &key) && self.is_introduced(&author, ledger, partition)
                     };
                     let is_admitted = ledgers.iter().copied().all(admits);
                     let accepts = replica.app().may_sign(&author, &key);
-                    ensure!(accepts == is_admitted, "{seat:?} accepts {key:?} for {author:?}: {accepts}");
+                    ensure!(accepts == (is_admitted && !is_veiled), "{seat:?} accepts {key:?} for {author:?}: {accepts}");
                 }
             }
         }
