@@ -36,7 +36,9 @@ A replica that lacks a side no longer gives itself away. Whoever names a member'
 isn't running. My first version asked again on getting a page, which an absent partition never takes, so two correct processes would have gone on for ever. Silence now counts only after questions. A booking has no answer
 but its block, so the first fix would have sent the credentials again with each booking in a quiet partition.
 
-**Tests.** `consensus/tests/scenarios/strangers.rs` and `chimera/tests/service/strangers.rs`. Each has the story that undid the first fix.
+A busy partition's own trunk answered any handshake, and TLS can't learn its caller first. A decoy trunk for absent partitions would have cost a handshake for each real peer's dial too. So the caller now sends a MAC after
+the preamble (`net/src/pass.rs`), and only a peer that the replica knows is answered. Any other stays on the common trunk.
 
-**What is left.** A busy partition's own trunk is named in the clear before the handshake, and only a process that has it answers. Closing that needs a proof of the caller's key in the preamble.
-A validator also tells anybody how far it has followed another ledger's handovers, which shows that the two allow each other.
+**Tests.** One in `net/tests/hostile.rs`, and `consensus/tests/scenarios/strangers.rs` and `chimera/tests/service/strangers.rs`. Each of those two has the story that undid the first fix.
+
+**What is left.** Whoever reads packets sees a busy partition's name. A validator tells anybody how far it has followed another ledger's handovers, which shows that the two allow each other.

@@ -11,9 +11,10 @@ use rustix::net::sockopt;
 use crate::datagrams::Datagrams;
 use crate::link::{Link, Record};
 use crate::outbox::Outbox;
+use crate::pass::Pass;
 use crate::poller::Time;
 use crate::tls::Tls;
-use crate::wire::{self, Decoder, Greeting, Preamble, Stamped};
+use crate::wire::{self, Decoder, Greeting, Stamped};
 use crate::{BYTES_PER_TURN_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE_GAP, Lane, SILENCE_MAX};
 
 /// How much is encrypted for one write.
@@ -59,17 +60,23 @@ pub(crate) struct Connection {
     /// The peer has said that it is done.
     pub peer_closed: bool,
     /// Still to be sent, once the socket has connected to the address.
-    preamble: Option<(Preamble, SocketAddr)>,
+    preamble: Option<(Vec<u8>, SocketAddr)>,
     decoder: Decoder,
     /// The rest of a frame whose start has been encrypted.
     unfinished: Bytes,
 }
 
 impl Connection {
-    pub fn dial(tls: &Tls, peer: Identity, address: SocketAddr, now: Time) -> io::Result<Connection> {
+    pub fn dial(
+        tls: &Tls,
+        (peer, pass): (Identity, Option<Pass>),
+        address: SocketAddr,
+        now: Time,
+    ) -> io::Result<Connection> {
         let session = tls.dial(address.ip()).map_err(io::Error::other)?;
         let connection = Connection::new(TcpStream::connect(address)?, session, now)?;
-        Ok(Connection { dialed: true, peer: Some(peer), preamble: Some((tls.preamble(), address)), ..connection })
+        let preamble = tls.preamble().into_iter().chain(pass.into_iter().flatten()).collect();
+        Ok(Connection { dialed: true, peer: Some(peer), preamble: Some((preamble, address)), ..connection })
     }
 
     pub fn accept(tls: &Tls, socket: TcpStream, now: Time) -> io::Result<Connection> {
@@ -127,7 +134,7 @@ impl Connection {
     }
 
     pub fn connecting_to(&self) -> Option<SocketAddr> {
-        self.preamble.map(|(_, address)| address)
+        self.preamble.as_ref().map(|&(_, address)| address)
     }
 
     /// A secret that only the two ends of this session have.
@@ -261,9 +268,9 @@ impl Connection {
             self.update_silence_max()?;
         }
         let mut drain = || {
-            if let Some((preamble, _)) = self.preamble {
+            if let Some((preamble, _)) = &self.preamble {
                 // A new socket's buffer is empty, so it takes all of this or, until it has connected, nothing.
-                self.socket.write_all(&preamble)?;
+                self.socket.write_all(preamble)?;
                 self.preamble = None;
             }
             while self.session.wants_write() {

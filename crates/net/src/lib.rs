@@ -20,6 +20,7 @@ pub mod link;
 mod listener;
 mod mailbox;
 mod outbox;
+mod pass;
 mod peer;
 mod poller;
 mod tls;

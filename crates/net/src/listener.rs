@@ -10,6 +10,7 @@ use mio::net::{TcpListener, TcpStream, UdpSocket};
 use mio::{Events, Interest, Poll, Token};
 
 use crate::mailbox::Mail;
+use crate::pass::{self, PASS_BYTES, Pass};
 use crate::transport::Shared;
 use crate::wire::{self, PREAMBLE_BYTES, PROTOCOL, Preamble};
 use crate::{HANDSHAKE_TIME_MAX, HANDSHAKES_MAX, Trunk, knocks};
@@ -66,6 +67,8 @@ impl Drop for Listener {
 struct Waiting {
     socket: TcpStream,
     preamble: Preamble,
+    pass: Pass,
+    /// Of both.
     filled: usize,
     deadline: Instant,
 }
@@ -126,7 +129,7 @@ impl Lobby {
             self.waiting.pop_first();
         }
         let deadline = Instant::now() + HANDSHAKE_TIME_MAX;
-        self.waiting.insert(self.last_token, Waiting { socket, preamble: [0; PREAMBLE_BYTES], filled: 0, deadline });
+        self.waiting.insert(self.last_token, Waiting { socket, preamble: [0; _], pass: [0; _], filled: 0, deadline });
         Ok(())
     }
 
@@ -152,8 +155,15 @@ impl Lobby {
         // Another release's preamble may be shorter.
         let is_foreign =
             |bytes: &_| wire::protocol_in(bytes, &self.shared.settings.network).is_some_and(|other| other != PROTOCOL);
-        while waiting.filled < PREAMBLE_BYTES && !is_foreign(&waiting.preamble) {
-            match waiting.socket.read(&mut waiting.preamble[waiting.filled..]) {
+        let needs_pass =
+            |bytes: &_| wire::trunk_in(bytes, &self.shared.settings.network).is_some_and(pass::is_needed_for);
+        while !is_foreign(&waiting.preamble) {
+            let room = match waiting.filled.checked_sub(PREAMBLE_BYTES) {
+                None => &mut waiting.preamble[waiting.filled..],
+                Some(more @ ..PASS_BYTES) if needs_pass(&waiting.preamble) => &mut waiting.pass[more..],
+                Some(_) => break,
+            };
+            match waiting.socket.read(room) {
                 Ok(count @ 1..) => waiting.filled += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.waiting.insert(token, waiting);
@@ -170,7 +180,7 @@ impl Lobby {
             (self.dormant)(trunk);
         }
         if let (Some(mailbox), Ok(())) = (mailbox(), self.poll.registry().deregister(&mut waiting.socket)) {
-            mailbox.offer(Mail::Accepted(waiting.socket));
+            mailbox.offer(Mail::Accepted(waiting.socket, pass::is_needed_for(trunk).then_some(waiting.pass)));
         }
     }
 }

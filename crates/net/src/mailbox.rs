@@ -7,11 +7,12 @@ use chimera_types::Identity;
 use mio::Token;
 use mio::net::TcpStream;
 
+use crate::pass::Pass;
 use crate::{HANDSHAKES_MAX, Waker};
 
 pub(crate) enum Mail {
-    /// A socket whose preamble has been read.
-    Accepted(TcpStream),
+    /// A socket whose preamble has been read, with the pass that followed it.
+    Accepted(TcpStream, Option<Pass>),
     /// A datagram with a connection's link id, from an address that has no socket yet.
     Knock(Token, SocketAddr, Vec<u8>),
     Resolved(Identity, Vec<SocketAddr>),

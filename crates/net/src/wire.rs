@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! in the clear, from the dialer   preamble: "CHIMERA" | version: u8 | network: [u8; 32] | trunk: [u8; 17]
+//! for an opened partition's own   pass: the dialer's key | MAC: u128
 //! TLS 1.3 handshake               raw Ed25519 keys both ways; the ALPN name is the preamble, which binds it
 //! records, both ways              length: u32 | stamp: u64 | kind: u8 | part's number: u64 | payload
 //! ```

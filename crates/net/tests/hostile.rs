@@ -250,3 +250,34 @@ fn silent_sockets_are_capped_and_time_out() {
     still_serves(&mut host);
     run_until([&mut host], |_| silent.iter().all(is_closed));
 }
+
+#[test]
+fn only_a_known_peer_can_tell_that_an_opened_partition_has_a_trunk() {
+    let trunk = |ledgers: &[u8]| Trunk::Own(chimera_types::PartitionId::opened(ledgers, 0).unwrap());
+    let [mut host, mut good] = [1, 2].map(|number| Host::on(trunk(&[0, 1]), settings(number), true));
+    host.know(&good);
+    for ledgers in [[0, 1], [0, 2]] {
+        let mut stranger = Host::on(trunk(&ledgers), settings(3), false);
+        stranger.know(&host);
+        stranger.send(&host, "are you there");
+        run_until([&mut host, &mut stranger], |[host, stranger]| {
+            stranger.saw_down(host.identity) || !host.events.is_empty()
+        });
+        assert_eq!(host.events, []);
+    }
+
+    // A known key is public, so naming one must draw no byte either.
+    let mut socket = TcpStream::connect(host.address).unwrap();
+    let name = [&b"CHIMERA\x05"[..], &NETWORK.0, &[0, 2, 0, 1], &[0; 13]].concat();
+    socket
+        .write_all(&[&name[..], &good.identity.0, &[0; 16], b"TLS would answer this with an alert"].concat())
+        .unwrap();
+    socket.set_nonblocking(true).unwrap();
+    run_until([&mut host], |_| match socket.read(&mut [0]) {
+        Ok(1) => panic!("it has answered"),
+        read => !read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
+    });
+
+    good.know(&host);
+    deliver(&mut good, &mut host, "hello");
+}

@@ -339,7 +339,10 @@ impl World {
                     };
                     let is_admitted = ledgers.iter().copied().all(admits);
                     let accepts = replica.app().may_sign(&author, &key);
-                    ensure!(accepts == (is_admitted && !is_veiled), "{seat:?} accepts {key:?} for {author:?}: {accepts}");
+                    ensure!(
+                        accepts == (is_admitted && !is_veiled),
+                        "{seat:?} accepts {key:?} for {author:?}: {accepts}"
+                    );
                 }
             }
         }

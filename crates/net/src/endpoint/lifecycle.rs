@@ -13,6 +13,7 @@ use mio::net::TcpStream;
 use super::Endpoint;
 use crate::connection::{Connection, Stage};
 use crate::mailbox::Mail;
+use crate::pass::{self, Pass};
 use crate::poller::{self, Time, Watched};
 use crate::{Conditions, HANDSHAKES_MAX, KEEPALIVE_GAP, UNKNOWN_PEERS_MAX};
 
@@ -23,8 +24,10 @@ const FAILED_HANDSHAKES_TO_WARN: u64 = 8;
 const SWEEP_GAP_MIN: Duration = Duration::from_millis(50);
 
 impl Endpoint {
-    pub(super) fn accept(&mut self, socket: TcpStream) {
-        if self.is_winding_down {
+    pub(super) fn accept(&mut self, socket: TcpStream, pass: Option<Pass>) {
+        let is_good =
+            |pass| pass::is_good(&pass, &self.shared.settings.secret, &self.tls.preamble(), |it| self.knows(it));
+        if self.is_winding_down || !pass.is_none_or(is_good) {
             return;
         }
         let nameless: Vec<_> = self.connections.iter().filter(|(_, c)| c.peer.is_none()).map(|(t, _)| *t).collect();
@@ -71,11 +74,13 @@ impl Endpoint {
 
     /// Tries an address of each family at once, since one family often has no route and doesn't say so.
     fn dial_next(&mut self, identity: Identity, mut reason: String) {
+        let make_pass = || pass::make(&self.shared.settings.secret, &identity, &self.tls.preamble());
+        let pass = pass::is_needed_for(self.trunk).then(make_pass);
         while let Some(first) = self.peer(identity).candidates.pop() {
             let candidates = &mut self.peer(identity).candidates;
             let other = candidates.iter().rposition(|other| other.is_ipv4() != first.is_ipv4());
             for address in [Some(first), other.map(|place| candidates.remove(place))].into_iter().flatten() {
-                match Connection::dial(&self.tls, identity, address, poller::now()).and_then(|c| self.add(c)) {
+                match Connection::dial(&self.tls, (identity, pass), address, poller::now()).and_then(|c| self.add(c)) {
                     Ok(token) => self.peer(identity).connections.push(token),
                     Err(error) => reason = error.to_string(),
                 }

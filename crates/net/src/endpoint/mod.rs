@@ -358,7 +358,7 @@ impl Endpoint {
     fn read_mail(&mut self) {
         for _ in 0..HANDSHAKES_MAX {
             match self.mail.try_recv() {
-                Ok(Mail::Accepted(socket)) => self.accept(socket),
+                Ok(Mail::Accepted(socket, pass)) => self.accept(socket, pass),
                 Ok(Mail::Knock(token, from, packet)) => self.on_knock(token, from, packet),
                 Ok(Mail::Resolved(identity, addresses)) => self.resolved(identity, addresses),
                 Err(_) => break,

@@ -33,12 +33,16 @@ impl Host {
     }
 
     pub fn with(settings: Settings, listens: bool) -> Host {
+        Host::on(Trunk::Own(PartitionId::listed(0)), settings, listens)
+    }
+
+    pub fn on(trunk: Trunk, settings: Settings, listens: bool) -> Host {
         let identity = settings.secret.identity();
         let transport = Transport::new(settings).unwrap();
         let mut listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
         let listener = listeners.find(|listener| UdpSocket::bind(listener.local_addr().unwrap()).is_ok()).unwrap();
         let address = listener.local_addr().unwrap();
-        let endpoint = transport.endpoint(Trunk::Own(PartitionId::listed(0))).unwrap();
+        let endpoint = transport.endpoint(trunk).unwrap();
         let acceptor = listens.then(|| transport.listen(listener, |_| {}).unwrap());
         Host { identity, address, endpoint, events: Vec::new(), acceptor }
     }
