@@ -34,7 +34,7 @@ impl PullTask {
         }
         let (shared, begun) = (context.shared, self.pulling().begun);
         for partition in
-            peers(ledger).into_iter().filter(|&own| own.is_opened() && shared.health.is_turned_away_from(own))
+            peers.all(ledger).into_iter().filter(|&own| own.is_opened() && shared.health.is_turned_away_from(own))
         {
             let source = (partition, ledger);
             match shared.exclusions.inquire((source, Closure::InEffect), begun, self.home) {

@@ -57,7 +57,7 @@ impl PullTask {
         context: &Context,
     ) {
         let bases = Vec::from_iter(strangers(context).into_iter().map(|own| (context.network.base_chain(own), own)));
-        if bases.iter().any(|(base, ledger)| !peers(*ledger).contains(base)) {
+        if bases.iter().any(|&(base, ledger)| !peers.has(ledger, base)) {
             return self.end = Some(Progress::Fail(errors::behind()));
         }
         for &(base, ledger) in &bases {

@@ -37,7 +37,7 @@ use self::gains::Gains;
 use self::promises::Promises;
 use self::sender::Sender;
 use self::task::Progress;
-pub use self::task::{Peers, PullTask};
+pub use self::task::{Followed, Peers, PullTask};
 use crate::batcher::Write;
 use crate::errors;
 use crate::shared::{Shared, batch_signer};

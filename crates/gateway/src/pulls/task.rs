@@ -51,8 +51,15 @@ pub enum Progress {
     TurnAway,
 }
 
-/// The partitions other than the present one in which the gateway follows this ledger.
-pub type Peers<'a> = &'a dyn Fn(LedgerId) -> Vec<PartitionId>;
+/// The partitions other than the present one in which the gateway follows a ledger.
+pub trait Followed {
+    /// This looks at every partition that runs.
+    fn all(&self, ledger: LedgerId) -> Vec<PartitionId>;
+
+    fn has(&self, ledger: LedgerId, partition: PartitionId) -> bool;
+}
+
+pub type Peers<'a> = &'a dyn Followed;
 pub(super) type Senders = BTreeMap<LedgerId, Sender>;
 
 impl PullTask {
@@ -125,7 +132,7 @@ impl PullTask {
         context: &Context,
     ) -> Vec<(PartitionId, LedgerId)> {
         (self.round, self.until) = (Round::default(), Instant::now() + Duration::from_millis(DARK_AFTER_MS));
-        let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers(*ledger).is_empty();
+        let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers.all(*ledger).is_empty();
         let is_operator = self.write.operator.is_some();
         let seems_closed = |source: PartitionId| {
             (!is_operator && context.network.partitions().contains(&source))
@@ -134,7 +141,7 @@ impl PullTask {
         };
         let mut since = (needed == Closure::InEffect).then_some(self.pulling().begun);
         let ledgers = Vec::from_iter(ledgers);
-        let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers(ledger))));
+        let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers.all(ledger))));
         let peers = |ledger| &running[&ledger];
         let all =
             ledgers.iter().flat_map(|&ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));

@@ -107,6 +107,12 @@ impl Router {
         peers
     }
 
+    /// Whether a partition runs here for this ledger.
+    pub fn follows(&self, ledger: LedgerId, partition: PartitionId) -> bool {
+        let is_open = |route: &Route| !route.closed.load(Relaxed) && route.parties.contains_key(&Some(ledger));
+        self.shared.runs(partition) && is_open(self.route(partition))
+    }
+
     pub fn connected(&self) -> Connected {
         self.shared.node().map(|node| node.connected().clone()).unwrap_or_default()
     }

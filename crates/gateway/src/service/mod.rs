@@ -25,7 +25,7 @@ use self::report::Reporter;
 use self::roll::Roster;
 use crate::batcher::{Batcher, Write};
 use crate::changes::orphans::Lookout;
-use crate::pulls::Pulls;
+use crate::pulls::{Followed, Pulls};
 use crate::queries::Queries;
 use crate::reply::Outbox;
 use crate::router::{Job, Router};
@@ -111,8 +111,17 @@ struct Turn<'a> {
     context: Context<'a>,
 }
 
-fn peers(router: &Router, own: PartitionId) -> impl Fn(LedgerId) -> Vec<PartitionId> {
-    move |ledger| router.running_peers(own, ledger)
+/// What a router runs beside this partition.
+struct Beside<'a>(&'a Router, PartitionId);
+
+impl Followed for Beside<'_> {
+    fn all(&self, ledger: LedgerId) -> Vec<PartitionId> {
+        self.0.running_peers(self.1, ledger)
+    }
+
+    fn has(&self, ledger: LedgerId, partition: PartitionId) -> bool {
+        partition != self.1 && self.0.follows(ledger, partition)
+    }
 }
 
 fn batch(batchers: &mut [Batcher], queries: &mut Queries<Workflow>, write: Box<Write>, context: &mut Context) {
@@ -205,7 +214,7 @@ impl Turn<'_> {
             queries.end_excluded(context);
             reporter.publish_vitals(roster, self.flags.stuck_since(), context);
         }
-        pulls.turn(&peers(self.router, context.partition), context);
+        pulls.turn(&Beside(self.router, context.partition), context);
         pulls.take_ready().for_each(|write| batch(batchers, queries, write, context));
         for write in pulls.take_unadmitted() {
             workflows::turn_away(write, context.view()).into_iter().for_each(|query| queries.enqueue(query, context));
