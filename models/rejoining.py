@@ -1,7 +1,8 @@
 """What a restarted validator must wait for before it votes again. It can't know whether its disk is the latest.
 
 Its decided marker is enough: an old disk can then give evidence against it, but no fork. Its peers' word that they are
-idle is not, and nor is anything that happens in another partition.
+idle is not, and nor is anything that happens in another partition. To sit out the last ballot in its log changes
+nothing: the latest disk is safe without that, and an old one forks with it.
 
 It gives no evidence either if its last votes show up every old disk, which then waits until the ledger has passed all
 old heights, and if it repeats only votes that it has cast. Its log also has the decision on which it came back.
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import combinations, product
 from typing import Literal, NamedTuple
 
-Wait = Literal["nothing here", "idle peers", "marker"]
+Wait = Literal["nothing here", "the next ballot", "idle peers", "marker"]
 LastVotes = Literal["none", "all but a 1b of the log's last ballot", "all"]
 
 NEW_BLOCKS = ("m", "ma")
@@ -99,6 +100,8 @@ def faults_of(rules: Rules) -> set[str]:
         me, *peers = s.voters
         if waits_for == "nothing here" or (waits_for == "idle peers" and set(peers) == {Voter()}):
             yield me
+        if waits_for == "the next ballot":
+            yield me._replace(voted=Mark(me.voted.ballot + 1)) if me.voted != Mark() else me
         for decision in quorums(v.two_as for v in peers) if waits_for == "marker" else ():
             if decision.block not in NEW_BLOCKS:
                 continue
@@ -139,6 +142,8 @@ def faults_of(rules: Rules) -> set[str]:
 EXPECTED: list[tuple[Rules, set[str]]] = [
     (Rules("nothing here", is_old=False), set()),
     (Rules("nothing here", is_old=True), {"fork"}),
+    (Rules("the next ballot", is_old=False), set()),
+    (Rules("the next ballot", is_old=True), {"fork"}),
     (Rules("idle peers", is_old=True), {"fork"}),
     (Rules("marker", is_old=True), {"evidence"}),
     (Rules("marker", is_old=False), set()),

@@ -211,7 +211,7 @@ impl Facts<'_> {
             unrecorded_verdict: self.unrecorded_verdict(ledger),
             affords_empty_blocks: self.affords_empty_blocks(ledger, Asker::Voter),
             refusing_since: self.offers.refusing_since(&ballot),
-            restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(ledger, &ballot),
+            restarted: (is_ready || cx.mine().iter().all(is_due)) && self.voter.is_spent(cx, ledger, &ballot),
             lag: self.overlay.lag(cx, &ballot),
             shunned: self.quota.shuns(cx, &joint)
                 || self.pacemaker.misses_a_side(cx, self.detector, ledger)

@@ -40,6 +40,8 @@ pub(crate) struct Rejoin {
     /// When the first turn began. Replaying the log may have taken long.
     since: Option<Duration>,
     query_at: Duration,
+    /// It has just heard that a quorum votes without it, which its marker has waited for.
+    pub is_marker_due: bool,
     hearings: BTreeMap<SetId, Hearing>,
     /// The markers that this replica has asked for.
     markers: BTreeMap<LedgerId, Hash>,
@@ -61,6 +63,7 @@ impl Rejoin {
             nonce,
             since: None,
             query_at: Duration::ZERO,
+            is_marker_due: false,
             hearings,
             markers,
             marked_at,
@@ -118,9 +121,9 @@ impl Rejoin {
         due
     }
 
-    /// Whether witnesses have yet to answer the first query.
+    /// Whether witnesses still have time to answer.
     fn is_early(&self, now: Duration) -> bool {
-        self.since.is_none_or(|since| now < since + WITNESS_QUERY_INTERVAL)
+        self.since.is_none_or(|since| now < since + WITNESS_WAIT)
     }
 
     fn marker(&self, ledger: LedgerId) -> Entry {
@@ -150,13 +153,20 @@ impl Rejoin {
         self.marked_at.get(&ledger).map(|height| height + window)
     }
 
-    pub fn on_status(&mut self, cx: &Context, from: Identity, sides: &[SideStatus]) {
+    /// Returns whether it has heard a witness.
+    pub fn on_status(&mut self, cx: &Context, from: Identity, sides: &[SideStatus]) -> bool {
+        let mut is_witness = false;
         for side in sides {
             let starting = self.standing(side.set.ledger) == Standing::Starting;
             if starting && side.set == cx.sets().latest(side.set.ledger).id {
+                let set = cx.sets().latest(side.set.ledger);
+                let could = self.can_do_without(set, cx.me);
                 self.on_witness(side.set, from, side.standing);
+                self.is_marker_due |= !could && self.can_do_without(set, cx.me);
+                is_witness = true;
             }
         }
+        is_witness
     }
 
     fn on_witness(&mut self, set: SetId, witness: Identity, standing: Standing) {

@@ -73,10 +73,10 @@ pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId)
     let padding =
         rejoin.marked_at.contains_key(&ledger) && now < facts.pacemaker.progressed_at(ledger) + REJOIN_PATIENCE / 3;
     let offered = rejoin.markers.get(&ledger).is_some_and(|marker| mempool.contains(marker));
-    // When a whole set starts together, nobody needs a marker.
+    // Only a quorum of others could decide it. When a whole set starts together, nobody needs one.
     let early = rejoin.standing(ledger) == Standing::Starting
-        && facts.voter.votes(ledger).voted.is_none()
-        && rejoin.is_early(now);
+        && rejoin.is_early(now)
+        && !rejoin.can_do_without(facts.cx.sets().latest(ledger), facts.cx.me);
     // An intact log is trusted as soon as a restricted ledger rests, so restarts leave the last room to lost ones.
     let spares = rejoin.standing(ledger) == Standing::Starting && facts.is_restricted(ledger);
     (!(padding || early || spares || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger))

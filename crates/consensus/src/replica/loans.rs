@@ -180,7 +180,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// This validator's last 1b in a lent ballot, unless it has verified that block's decision.
     pub(crate) fn undecided_vote(&self) -> Option<Statement> {
         let (ledger, _) = self.cx.mine().split_first().filter(|_| self.is_lent())?;
-        self.voter.last_one_b(*ledger).filter(|vote| vote.height > self.chain.committed()).cloned()
+        self.voter.last_one_b(*ledger, facts!(self).ballot(*ledger)).filter(|vote| vote.height > self.chain.committed())
     }
 
     /// Verifies and announces a polka and only some ledgers' decision, if one of those is connected to all the others.

@@ -1,8 +1,11 @@
 //! Rule 4: what a validator may sign, given that its record has more than its votes.
 //!
-//! Every vote is synced before it leaves; `journal/unsynced-votes.md` says why a 1b must be too. A restarted validator
-//! still casts no 1b in the last rank in its log. The record also has the decision on which the validator rejoined, and
-//! its real vote at that height may have been for a rival. So it signs again only what it has cast in this run.
+//! Every vote is synced before it leaves; `journal/unsynced-votes.md` says why a 1b must be too. The record also has the
+//! decision on which the validator rejoined, and its real vote at that height may have been for a rival. So it signs again
+//! only what it has cast in this run.
+//!
+//! A restarted validator casts no 1b in the last rank in its log, unless that ballot is lent and so has no leader to replace.
+//! Safety doesn't rest on that, as `models/rejoining.py` shows.
 
 use std::collections::BTreeMap;
 
@@ -23,18 +26,20 @@ impl Durability {
         Durability { spent, cast: BTreeMap::new() }
     }
 
-    /// Whether this validator must cast no 1b in a ballot for one of its ledgers.
+    /// Whether this validator has voted for a ledger in a ballot, and only before its start.
     pub fn is_spent(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
         self.spent.get(&ledger).is_some_and(|last| Some(last.rank) == ballot.rank(ledger))
     }
 
     /// Whether it must not cast this 1b, while `voted` is the highest in its record.
     pub fn bars(&self, ledger: LedgerId, vote: &Statement, voted: Option<Mark>) -> bool {
-        let is_only_recorded = voted == Mark::of(vote, ledger) && self.highest(ledger, Kind::OneB) != Some(vote);
-        is_only_recorded || self.is_spent(ledger, &vote.ballot)
+        voted == Mark::of(vote, ledger) && self.highest(ledger, Kind::OneB) != Some(vote)
     }
 
     pub fn on_cast(&mut self, ledger: LedgerId, vote: &Statement) {
+        if vote.kind == Kind::OneB {
+            self.spent.remove(&ledger);
+        }
         if self.highest(ledger, vote.kind).is_none_or(|last| Mark::of(last, ledger) < Mark::of(vote, ledger)) {
             self.cast.insert((ledger, vote.kind), vote.clone());
         }

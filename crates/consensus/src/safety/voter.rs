@@ -73,7 +73,9 @@ impl Voter {
         assert!(vote.kind == Kind::OneB && vote.height == node.height(), "a 1b names its block's height");
         assert!(!node.unchecked, "rule 1: a block is checked before a vote");
         // Rule 4.
-        let is_barred = |&ledger: &LedgerId| self.durability.bars(ledger, vote, self.votes(ledger).voted);
+        let is_barred = |&ledger: &LedgerId| {
+            self.durability.bars(ledger, vote, self.votes(ledger).voted) || self.is_spent(cx, ledger, &vote.ballot)
+        };
         require(!mine.iter().any(is_barred), VoteRefusal::RankSpent)?;
         vote.ballot.sets.iter().try_for_each(|&set| self.check_chain(candidate, set, node))?;
         self.check_block(candidate, node)?;
@@ -114,8 +116,10 @@ impl Voter {
         self.kept.iter().rev().find(|kept| *kept == vote).cloned().map(Cast)
     }
 
-    pub fn last_one_b(&self, ledger: LedgerId) -> Option<&Statement> {
-        self.durability.highest(ledger, Kind::OneB)
+    /// Its highest 1b for a ledger, if that is of this ballot. It may be from before the start.
+    pub fn last_one_b(&self, ledger: LedgerId, ballot: Ballot) -> Option<Statement> {
+        let Mark { height, block, .. } = self.votes(ledger).voted.filter(|it| Some(it.rank) == ballot.rank(ledger))?;
+        Some(Statement { kind: Kind::OneB, ballot, height, block })
     }
 
     /// See [`Acceptor::end_epoch`].
@@ -316,8 +320,8 @@ impl Voter {
     }
 
     /// Whether this validator has restarted since it voted in a ballot, and so casts no more 1b votes there.
-    pub fn is_spent(&self, ledger: LedgerId, ballot: &Ballot) -> bool {
-        self.durability.is_spent(ledger, ballot)
+    pub fn is_spent(&self, cx: &Context, ledger: LedgerId, ballot: &Ballot) -> bool {
+        self.durability.is_spent(ledger, ballot) && !cx.members.is_lent(ballot)
     }
 
     /// Whether an intact log would have this vote, and this one hasn't.

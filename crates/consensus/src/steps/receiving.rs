@@ -118,7 +118,9 @@ impl<D: Disk> Receiving<'_, D> {
         }
         if comparison.is_checkable {
             self.proposer.on_report(from, &status.sides);
-            self.rejoin.on_status(self.cx, from, &status.sides);
+            if self.rejoin.on_status(self.cx, from, &status.sides) {
+                self.schedule.step_at(self.cx.now.monotonic);
+            }
         }
         self.storage.vouchers().note_status(self.cx, from, &status.sides);
         gossiping!(self).with_gossip(|gossip, around| gossip.answer(around, from, status, comparison));

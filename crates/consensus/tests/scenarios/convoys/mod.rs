@@ -244,6 +244,23 @@ fn every_partition_goes_on_after_all_validators_have_restarted() {
 }
 
 #[test]
+fn a_restart_of_all_validators_needs_no_election_in_a_shared_partition() {
+    // Some have voted on blocks whose decision they never verified, unless the last list of tips has come.
+    for rest_ms in [3_000, 150, 0] {
+        let mut sea = Sea::new(Some(BEAT));
+        let since = sea.now;
+        sea.load(300, 2);
+        sea.run(rest_ms);
+        (0..GATEWAY).for_each(|index| sea.kill(index));
+        (0..GATEWAY).for_each(|index| sea.restart(index));
+        sea.load(300, 2);
+        sea.run(10_000);
+        assert_eq!(sea.timed_out(), BTreeSet::new(), "{rest_ms}: {:?}", sea.notes);
+        assert!(sea.longest(since, all) < 3_000, "{rest_ms}: {:?}", sea.waits(since, all));
+    }
+}
+
+#[test]
 fn a_partner_and_the_anchor_hand_over_in_a_lent_ballot() {
     let mut sea = Sea::new(Some(BEAT));
     let id = partition(&[0, 1]);
