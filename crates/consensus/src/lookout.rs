@@ -104,6 +104,7 @@ struct Watched {
     is_queued: bool,
     /// Unless it is dormant: its progress, and since when it has been awake without more.
     awake_at: Option<(u64, Duration)>,
+    is_lent: bool,
     /// When it was last on a shift.
     shift_at: Option<Duration>,
     delay: Option<Duration>,
@@ -196,11 +197,13 @@ impl Lookout {
         }
         let need = replica.need();
         let is_concerned = !matches!(need, Need::Nothing) || !replica.is_joint();
+        self.upkeep.set_light(id, is_concerned && replica.has_light_upkeep());
         if self.upkeep.attend(id, need, now) {
             replica.on_called();
             may_compare = true;
         }
         let watched = self.partitions.entry(id).or_default();
+        watched.is_lent = replica.is_lent();
         watched.shift_at = replica.is_on_shift().then_some(now).or(watched.shift_at);
         let is_gone = |peer: &Identity| self.peers[peer].is_silent && now >= self.peers[peer].heard_at + DARK_AFTER;
         if is_concerned {
@@ -280,9 +283,15 @@ impl Lookout {
         doubted.filter(move |(_, doubt)| now >= doubt.due_at).map(|(peer, _)| *peer).filter(is_heard)
     }
 
+    /// While the process has logs to open, its peers probably have too. Replicas then catch up only if somebody asks for them.
+    pub fn set_loading(&mut self, is_loading: bool) {
+        self.upkeep.is_loading = is_loading;
+    }
+
     /// The process no longer runs a partition.
     pub fn forget(&mut self, id: PartitionId, now: Duration) {
         self.take_report(id, Report { validators: Some(Vec::new()), ..Report::default() }, now);
+        self.upkeep.set_light(id, false);
         self.upkeep.attend(id, Need::Nothing, now);
         self.partitions.remove(&id);
         self.doubts.remove(&id);
@@ -389,7 +398,8 @@ impl Lookout {
 
     fn review_load(&mut self, now: Duration) {
         let awake = self.partitions.iter().filter(|(_, watched)| watched.dormant_since.is_none());
-        let at_work = awake.clone().filter(|(_, watched)| !watched.has_had_shift(now)).count();
+        // Those in convoys take hardly any turns.
+        let at_work = awake.clone().filter(|(_, watched)| !watched.is_lent && !watched.has_had_shift(now)).count();
         self.upkeep.tick(at_work, now);
         let stuck = awake.filter(|(_, watched)| watched.is_stuck(now));
         self.errands.turns.extend(self.budget.revise(stuck.map(|(&id, watched)| (id, &watched.ledgers[..]))));

@@ -296,13 +296,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.detector.slowdown(),
         );
         let is_step_due = self.schedule.is_step_due(now.monotonic) && !self.cx.is_paused;
-        if self.dormancy.is_dormant || is_step_due || self.has_ended_lone_block() {
+        if self.dormancy.is_dormant || is_step_due || self.is_in_sweep() || self.has_ended_lone_block() {
             self.step();
             self.schedule.on_step(now.monotonic);
         }
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
         let next_offer = || Some(self.mempool.next_offer_at()?.saturating_sub(now.monotonic).max(BUSY_STEP));
-        let step = || if self.only_awaits_lone_block() { next_offer() } else { Some(self.slowed(BUSY_STEP)) };
+        let is_unpressed = || self.only_awaits_lone_block() || self.is_in_sweep();
+        let step = || if is_unpressed() { next_offer() } else { Some(self.slowed(BUSY_STEP)) };
         let busy_step = self.is_busy().then(step).flatten();
         self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }

@@ -23,6 +23,8 @@ use crate::durations::{CALL_LATE_BY, PEER_LATE_BY, ROOM_REVIEW, SHIFT_MAX};
 const ROOM_MIN: usize = 2;
 const ROOM_AT_FIRST: usize = 8;
 const ROOM_MAX: usize = 512;
+/// So many shifts count as one if their blocks travel in convoys. Those that begin together share a convoy's signatures.
+const SWEEP: usize = 8;
 /// Workers visit their replicas in turn, so one shift for so many others that are at work gives upkeep a tenth.
 const AT_WORK_PER_SHIFT: usize = 9;
 
@@ -53,6 +55,11 @@ pub(crate) enum Need {
     OnShift,
 }
 
+/// What a shift takes of the room, in parts of which a place has [`SWEEP`].
+fn weight(is_light: bool) -> usize {
+    if is_light { 1 } else { SWEEP }
+}
+
 struct Shift {
     since: Duration,
     /// It has been called, and its worker has yet to visit it.
@@ -79,12 +86,17 @@ impl Delays {
 pub(crate) struct Upkeep {
     /// None is empty.
     lanes: BTreeMap<Lane, BTreeSet<(u64, PartitionId)>>,
+    /// [`Lane::Start`] is closed meanwhile.
+    pub is_loading: bool,
     last_lane: Lane,
     has_served_client: bool,
     waiting: BTreeMap<PartitionId, Ranks>,
     running: BTreeMap<PartitionId, Shift>,
     /// These have outlasted their time. They go on, but take no room, or a few that are stuck would stop all others.
     overrunning: BTreeMap<PartitionId, Shift>,
+    /// The waiting and running ones whose upkeep travels in convoys, and the [`weight`] of all that run.
+    light: BTreeSet<PartitionId>,
+    taken: usize,
     room: usize,
     room_min: usize,
     reviewed_at: Duration,
@@ -98,11 +110,14 @@ impl Default for Upkeep {
     fn default() -> Upkeep {
         Upkeep {
             lanes: BTreeMap::new(),
+            is_loading: false,
             last_lane: Lane::Chores,
             has_served_client: false,
             waiting: BTreeMap::new(),
             running: BTreeMap::new(),
             overrunning: BTreeMap::new(),
+            light: BTreeSet::new(),
+            taken: 0,
             room: ROOM_AT_FIRST,
             room_min: ROOM_MIN,
             reviewed_at: Duration::ZERO,
@@ -114,6 +129,14 @@ impl Default for Upkeep {
 }
 
 impl Upkeep {
+    /// Says, before [`Upkeep::attend`], whether a replica has upkeep that needs no votes or leader of its own.
+    pub fn set_light(&mut self, id: PartitionId, is_light: bool) {
+        let has_changed = if is_light { self.light.insert(id) } else { self.light.remove(&id) };
+        if has_changed && self.running.contains_key(&id) {
+            self.taken = self.taken + weight(is_light) - weight(!is_light);
+        }
+    }
+
     /// Takes a replica's need after a turn, and returns whether its shift begins now.
     pub fn attend(&mut self, id: PartitionId, need: Need, now: Duration) -> bool {
         let shift = self.running.get_mut(&id).or_else(|| self.overrunning.get_mut(&id));
@@ -129,7 +152,7 @@ impl Upkeep {
             Need::Shift(_) if was_called => begins = true,
             Need::Shift(ranks) => {
                 self.end(id);
-                begins = self.waiting.is_empty() && self.has_room(now);
+                begins = self.waiting.is_empty() && ranks.keys().any(|lane| self.is_open(lane)) && self.has_room(now);
                 if begins { self.begin(id, now, false) } else { self.line_up(id, ranks) }
             }
             Need::Nothing => {
@@ -144,10 +167,11 @@ impl Upkeep {
     fn begin(&mut self, id: PartitionId, now: Duration, is_called: bool) {
         self.line_up(id, Ranks::new());
         self.running.insert(id, Shift { since: now, is_called });
+        self.taken += weight(self.light.contains(&id));
     }
 
     fn end(&mut self, id: PartitionId) {
-        self.running.remove(&id);
+        self.taken -= self.running.remove(&id).map_or(0, |_| weight(self.light.contains(&id)));
         self.overrunning.remove(&id);
     }
 
@@ -162,11 +186,15 @@ impl Upkeep {
         self.waiting.extend((!ranks.is_empty()).then_some((id, ranks)));
     }
 
+    fn is_open(&self, lane: &Lane) -> bool {
+        !self.is_loading || *lane != Lane::Start
+    }
+
     fn has_room(&mut self, now: Duration) -> bool {
         if let Some(passed) = now.checked_sub(self.reviewed_at).filter(|&passed| passed >= ROOM_REVIEW) {
             self.review(passed, now);
         }
-        self.running.len() < self.room
+        self.taken < self.room * SWEEP
     }
 
     /// A peer has answered so much later than it can. The busiest process must set the pace for all.
@@ -177,6 +205,7 @@ impl Upkeep {
     fn review(&mut self, passed: Duration, now: Duration) {
         let [own, peers] = [&mut self.own_delays, &mut self.peers_delays].map(std::mem::take);
         self.overrunning.extend(self.running.extract_if(.., |_, shift| now >= shift.since + SHIFT_MAX));
+        self.taken = self.running.keys().map(|id| weight(self.light.contains(id))).sum();
         let room = match () {
             _ if self.waiting.is_empty() => ROOM_AT_FIRST,
             _ if own.exceed(CALL_LATE_BY) || peers.exceed(PEER_LATE_BY) => self.room * 3 / 4,
@@ -186,13 +215,20 @@ impl Upkeep {
     }
 
     fn call_next(&mut self, now: Duration) {
+        // Light shifts that began one by one would each have a convoy of their own.
+        let is_sweep_due = self.running.len() <= self.room * SWEEP / 4;
         while !self.waiting.is_empty() && self.has_room(now) {
             // Every other call is for a client, however many lanes there are.
             let awaited = self.lanes.get_key_value(&Lane::Awaited).filter(|_| !self.has_served_client);
             let after = |lane| self.lanes.range((Excluded(lane), Unbounded));
-            let next = || after(self.last_lane).chain(after(Lane::Awaited)).chain(&self.lanes).next();
-            let (&lane, places) = awaited.or_else(next).expect("whoever waits has a place");
+            let lanes = after(self.last_lane).chain(after(Lane::Awaited)).chain(&self.lanes);
+            let Some((&lane, places)) = awaited.into_iter().chain(lanes).find(|(lane, _)| self.is_open(lane)) else {
+                return;
+            };
             let &(_, id) = places.first().expect("no lane is empty");
+            if !is_sweep_due && lane != Lane::Awaited && self.light.contains(&id) {
+                return;
+            }
             self.has_served_client = lane == Lane::Awaited;
             self.last_lane = if self.has_served_client { self.last_lane } else { lane };
             self.begin(id, now, true);
@@ -251,6 +287,35 @@ mod tests {
         (0..4).for_each(|id| _ = upkeep.attend(PartitionId::listed(id), Need::Nothing, MS));
         let first = ROOM_AT_FIRST as u16;
         assert_eq!(upkeep.take_calls(), [999, first, 998, first + 1].map(PartitionId::listed));
+    }
+
+    #[test]
+    fn shifts_that_travel_in_convoys_begin_together_and_share_a_place_unless_one_needs_an_election() {
+        let (mut upkeep, mut begun) = (Upkeep::default(), 0);
+        for id in (0..1_000).map(PartitionId::listed) {
+            upkeep.set_light(id, true);
+            begun += usize::from(upkeep.attend(id, Need::Shift([(HOG, 0)].into()), MS));
+        }
+        assert_eq!(begun, SWEEP * ROOM_AT_FIRST);
+        upkeep.set_light(PartitionId::listed(0), false);
+        let calls = (1..=3 * begun / 4).map(|id| {
+            upkeep.attend(PartitionId::listed(id as u16), Need::Nothing, MS);
+            upkeep.take_calls().len()
+        });
+        assert_eq!(Vec::from_iter(calls.filter(|&count| count > 0)), [3 * begun / 4 - (SWEEP - 1)]);
+    }
+
+    #[test]
+    fn while_logs_are_being_opened_only_a_replica_that_is_awaited_catches_up() {
+        let mut upkeep = Upkeep { is_loading: true, ..Upkeep::default() };
+        for (id, lanes) in [(0, &[Lane::Start][..]), (1, &[Lane::Start, Lane::Awaited])] {
+            let ranks = lanes.iter().map(|&lane| (lane, 0)).collect();
+            assert!(!upkeep.attend(PartitionId::listed(id), Need::Shift(ranks), MS));
+        }
+        assert_eq!(upkeep.take_calls(), [PartitionId::listed(1)]);
+        upkeep.is_loading = false;
+        upkeep.tick(0, MS);
+        assert_eq!(upkeep.take_calls(), [PartitionId::listed(0)]);
     }
 
     /// The room after ten seconds of shifts that take 100 ms each, in which workers and peers answer this late.

@@ -44,6 +44,10 @@ impl SharedLookout {
         }
     }
 
+    pub fn set_loading(&self, is_loading: bool) {
+        self.lookout.lock().set_loading(is_loading);
+    }
+
     pub fn wake(&self) {
         self.waker.wake();
         *self.is_wanted.lock() = true;
@@ -81,6 +85,7 @@ pub(crate) fn run<H: Hook>(launcher: &Arc<Launcher<H>>, mut endpoint: Endpoint) 
                 Event::Down(peer) => shared.lookout.lock().peer_down(peer),
             }
         }
+        shared.set_loading(launcher.pools.openers.has_queue());
         let (Errands { pulses, turns }, due) = {
             let mut lookout = shared.lookout.lock();
             lookout.tick(read_clocks(shared.started));

@@ -142,6 +142,10 @@ impl<R> Mailbox<R> {
         }
     }
 
+    pub fn has_haste(&self) -> bool {
+        self.has_haste.load(Relaxed)
+    }
+
     pub fn take_haste(&self) -> bool {
         self.has_haste.swap(false, Relaxed)
     }

@@ -199,8 +199,10 @@ impl<H: Hook> Partition<H> {
         let meters = shared.metrics.of((!id.is_opened()).then_some(&shared.network().partition_name(id)));
         // A start opens thousands.
         replica.disk_mut().close_readers();
+        launcher.lookout.set_loading(launcher.pools.openers.has_queue());
         launcher.lookout.attend(&mut replica);
         let mut hook = (launcher.make_hook)(id, &mut replica);
+        let users = Users::waiting(replica.can_wait());
         let replica = SharedReplica::new(replica.into());
         hook.share(&replica);
         let folder = launcher.data.store_path(id).file_name().unwrap_or_default().to_string_lossy().into();
@@ -218,7 +220,7 @@ impl<H: Hook> Partition<H> {
             has_begun: false,
             is_recorded: false,
             has_decided: false,
-            users: Users::default(),
+            users,
             is_on_probation: !launcher.is_wanted(id) || (id.is_opened() && launcher.mirrors()),
             openings_shown: 0,
             peers: Peers::new(launcher.config.seeds.clone(), launcher.contacts.clone(), shared.lineages.clone()),
@@ -413,7 +415,7 @@ impl<H: Hook> Partition<H> {
         }
         self.launcher.lookout.attend(replica);
         self.tell_engine(replica, tools);
-        self.users.can_wait = replica.can_wait();
+        (self.users.can_wait, self.users.is_awaited) = (replica.can_wait(), replica.is_awaited());
         if let (&[ledger], true) = (replica.sets().ledgers(), self.launcher.validates()) {
             self.launcher.tend_invitations(ledger, replica);
         }
@@ -512,7 +514,7 @@ impl<H: Hook> Partition<H> {
         }
         for output in &news {
             if let Output::Executed { block, authors, .. } = output {
-                self.users.note_block(authors, block.header.draft.time_ms);
+                self.users.note_block(authors, block.header.draft.time_ms, self.started + now.monotonic);
                 self.load.on_block(block.size(), block.header.draft.time_ms);
             }
             if let Output::Noted(Note::DivergedWithoutSnapshot(height)) = output {

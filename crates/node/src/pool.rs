@@ -85,6 +85,11 @@ impl Pool {
         self.run_for(None, task);
     }
 
+    /// Whether any task has yet to begin.
+    pub fn has_queue(&self) -> bool {
+        !self.0.state.lock().tasks.is_empty()
+    }
+
     /// Has a partition that is in line opened at once.
     pub fn hasten(&self, partition: PartitionId) {
         let tasks = &mut self.0.state.lock().tasks;

@@ -97,7 +97,10 @@ fn with_block(cargo: &Cargo, block: Arc<Block>) -> Cargo {
 }
 
 fn as_tips(cargo: &[Arc<Cargo>]) -> Vec<Arc<Cargo>> {
-    cargo.iter().map(|it| Arc::new(Cargo { block: None, quorums: Vec::new(), ..Cargo::clone(it) })).collect()
+    cargo
+        .iter()
+        .map(|it| Arc::new(Cargo { block: None, fillers: Vec::new(), quorums: Vec::new(), ..Cargo::clone(it) }))
+        .collect()
 }
 
 impl World {
@@ -275,7 +278,17 @@ impl World {
     pub fn propose_in_a_convoy(&mut self, seat: Seat, ballot: &Ballot, block: Arc<Block>) {
         let (partition, ballot, hash) = (seat.partition, ballot.clone(), block.header.hash());
         let (domain, height, salt) = (self.network.domain(partition), block.header.draft.height, VoteSalt([0; _]));
-        let cargo = Cargo { partition, domain, ballot, height, hash, salt, block: Some(block), quorums: Vec::new() };
+        let cargo = Cargo {
+            partition,
+            domain,
+            ballot,
+            height,
+            hash,
+            salt,
+            block: Some(block),
+            fillers: Vec::new(),
+            quorums: Vec::new(),
+        };
         self.forge_convoy(seat.process, vec![Arc::new(cargo)]);
     }
 

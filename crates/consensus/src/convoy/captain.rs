@@ -145,7 +145,7 @@ impl Captain {
         for (anchor, tips) in Vec::from_iter(self.tips.extract_if(.., |_, tips| now >= tips.due_at)) {
             let mut lanes = BTreeMap::<_, Vec<_>>::new();
             for (_, cargo) in tips.leaves.into_values() {
-                let tip = Cargo { block: None, quorums: Vec::new(), ..Cargo::clone(&cargo) };
+                let tip = Cargo { block: None, fillers: Vec::new(), quorums: Vec::new(), ..Cargo::clone(&cargo) };
                 lanes.entry(self.lane(&tip, now)).or_default().push(tip);
             }
             lanes.into_values().for_each(|cargo| self.send(turn, reigns, anchor, cargo, Sent::default, &mut convoys));
@@ -363,5 +363,5 @@ fn judged_at(voyage: &Voyage, sent: &Sent) -> Duration {
 }
 
 fn bytes_of(cargo: &Cargo) -> usize {
-    cargo.block.as_ref().map_or(0, |block| block.size())
+    cargo.block.iter().chain(&cargo.fillers).map(|block| block.size()).sum()
 }

@@ -12,6 +12,7 @@ use chimera_types::{
 
 use super::wire::{Cargo, Head, Slice, Sum};
 use crate::placement::{AGGREGATORS_MAX, Placement};
+use crate::proposer::FILLERS_MAX;
 
 pub(super) struct Listing {
     /// Their places in the cargo, ascending, and in the list.
@@ -97,6 +98,8 @@ impl Manifest {
                 && sets.contains(&head.anchor)
                 && sets.iter().any(|set| is_sealed(set).is_some())
                 && cargo.block.is_some() == (head.first_vote == Kind::OneB)
+                && cargo.fillers.len() <= FILLERS_MAX
+                && cargo.fillers.iter().all(|filler| filler.entries.is_empty())
         };
         let is_sound = (1..=LIST_LEAVES_MAX).contains(&cargo.len())
             && cargo.is_sorted_by(|one, next| one.partition < next.partition)
@@ -197,6 +200,7 @@ mod tests {
             hash: Hash([number; 32]),
             salt: VoteSalt([number; _]),
             block: None,
+            fillers: Vec::new(),
             quorums: Vec::new(),
         };
         let (id, aggregators) = (ConvoyId { captain: peer(0), number: 1 }, vec![peer(0)]);

@@ -106,6 +106,8 @@ pub struct Cargo {
     pub salt: VoteSalt,
     /// A tip has none.
     pub block: Option<Arc<Block>>,
+    /// Empty blocks just below it, while a validator waits for the chain to grow. The vote on the block covers them.
+    pub fillers: Vec<Arc<Block>>,
     /// What a voter needs to know first. They prove themselves.
     pub quorums: Vec<Quorum>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use chimera_types::{Application, Ballot, Hash, Height, Identity, Link, Statement};
 
 use super::Proposer;
-use super::building::{Plan, expiry_at, is_owed, make_block};
+use super::building::{Plan, expiry_at, is_owed, is_padding, make_block};
 use crate::acceptor::Chains;
 use crate::executor::Built;
 use crate::facts::Facts;
@@ -15,6 +15,8 @@ use crate::safety::tree::Node;
 /// Decisions are verified only now and then, so a captain has more undecided blocks than a term's leader.
 const IN_FLIGHT_SIXTEENTHS: u64 = 13;
 const BLOCK_BYTES: usize = 1 << 20;
+/// Two leaves with so many are in flight at once.
+pub(crate) const FILLERS_MAX: usize = crate::WINDOW as usize * 3 / 8;
 
 #[derive(Default)]
 pub(crate) struct Command {
@@ -46,7 +48,7 @@ impl Command {
     }
 
     pub fn due(&self, facts: Facts, app: &dyn Application, mempool: &Mempool) -> Option<Duration> {
-        let Facts { cx, chain, pacemaker, offers, .. } = facts;
+        let Facts { cx, chain, pacemaker, offers, voter, .. } = facts;
         let (first, now) = (cx.ledgers()[0], cx.now.monotonic);
         let ballot = facts.ballot(first);
         if cx.members.lacks_a_side() || !cx.ledgers().iter().all(|&ledger| facts.has_caught_up(ledger)) {
@@ -56,14 +58,40 @@ impl Command {
             Some((own, tip)) if *own == ballot => (chain.tree().get(tip.as_ref()?)?, false),
             _ => {
                 let is_expected = pacemaker.owes_block(first) || pacemaker.promised_at(first).is_some();
-                (chain.tree().get(&chain.decided(first).1)?, is_expected || offers.tip(first) > chain.committed())
+                let voted = cx.mine().iter().filter_map(|&own| voter.votes(own).voted).map(|mark| mark.height);
+                let is_open = voted.fold(offers.tip(first), u64::max) > chain.committed();
+                (chain.tree().get(&chain.decided(first).1)?, is_expected || is_open)
             }
         };
-        let limit = chain.decided_in(&ballot) + cx.config.timing.window * IN_FLIGHT_SIXTEENTHS / 16;
         let awaits_merge = tip.draft().is_merge() && !tip.committed;
-        (tip.height() < limit && is_under(tip, &ballot) && !awaits_merge).then_some(())?;
+        (tip.height() < height_limit(facts, &ballot) && is_under(tip, &ballot) && !awaits_merge).then_some(())?;
         let has_work = is_left_open || mempool.has_work_for(cx, &ballot, false) || is_owed(facts, &ballot, tip, false);
         if has_work { Some(now) } else { expiry_at(facts, app, &ballot) }
+    }
+
+    /// Executes an empty block that goes ahead of the next, if a validator waits for the chain to grow beyond both.
+    pub fn fill(
+        &mut self,
+        facts: Facts,
+        state: (&mut dyn Application, &mut Mempool),
+        ballot: &Ballot,
+    ) -> Option<Built> {
+        let tip = self.tip.as_mut()?.1.as_mut()?;
+        let next = facts.chain.tree().get(tip).filter(|parent| !parent.draft().is_merge())?.height() + 1;
+        (is_padding(facts, ballot, next) && next < height_limit(facts, ballot)).then_some(())?;
+        let (links, aim) = (links_to(*tip, ballot), Aim::new(0, Duration::ZERO));
+        let plan = Plan {
+            is_bare: true,
+            needs_entries: false,
+            is_frugal: false,
+            aim,
+            wants_verdict: false,
+            settles_up_to: 0,
+            may_settle_early: false,
+        };
+        let (built, _) = make_block(facts, state, ballot, links, plan).ok()??;
+        *tip = built.block.header.hash();
+        Some(built)
     }
 
     /// `None` if it was due only for entries, and those are no news.
@@ -76,7 +104,7 @@ impl Command {
     ) -> Result<Option<Built>, String> {
         let (_, tip) = self.tip.as_mut().ok_or("the captain has no block to build on")?;
         let parent = tip.take().ok_or("the captain has given up this ballot")?;
-        let links = ballot.sets.iter().map(|&set| Link { set, parent }).collect();
+        let links = links_to(parent, ballot);
         let is_wanted = is_first
             || facts.chain.tree().get(&parent).is_some_and(|tip| is_owed(facts, ballot, tip, false))
             || expiry_at(facts, state.0, ballot) == Some(facts.cx.now.monotonic);
@@ -93,6 +121,14 @@ impl Command {
         *tip = Some(built.as_ref().map_or(parent, |built| built.block.header.hash()));
         Ok(built)
     }
+}
+
+fn links_to(parent: Hash, ballot: &Ballot) -> Vec<Link> {
+    ballot.sets.iter().map(|&set| Link { set, parent }).collect()
+}
+
+fn height_limit(facts: Facts, ballot: &Ballot) -> u64 {
+    facts.chain.decided_in(ballot) + facts.cx.config.timing.window * IN_FLIGHT_SIXTEENTHS / 16
 }
 
 /// Whether a block's child is under the ballot's sets.

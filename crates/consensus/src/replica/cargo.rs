@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Committee, Disk, Hash, Identity, Kind, Quorum, Statement, VoteSalt};
+use chimera_types::{
+    Application, Ballot, Block, Committee, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement, VoteSalt,
+};
 
 use super::Replica;
 use crate::convoy::{Cargo, Parcel};
@@ -57,7 +59,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// When the next block is due, if this validator is the captain and anything calls for one.
     pub(crate) fn cargo_due(&self) -> Option<Duration> {
-        self.is_captain().then(|| self.proposer.command().due(facts!(self), &*self.app, &self.mempool))?
+        // After a start, its log may be far behind or empty.
+        let is_abreast = |&ledger: &LedgerId| self.rejoin.is_ready(ledger) || self.reader.has_been_fresh(ledger);
+        (self.is_captain() && self.cx.mine().iter().all(is_abreast))
+            .then(|| self.proposer.command().due(facts!(self), &*self.app, &self.mempool))?
     }
 
     /// Builds that block. `report` has each voter's undecided 1b when this captain began, if it has reported.
@@ -67,6 +72,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         now: Now,
     ) -> Offered {
         self.set_clock(now);
+        self.defer_due_block();
         if self.cargo_due().is_none_or(|due| now.monotonic < due) {
             return Offered::Nothing;
         }
@@ -89,6 +95,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // Its entries leave the queue, so it may rest again.
         self.schedule.want_tick_if(!self.is_dormant());
+        let fillers = Vec::from_iter(std::iter::from_fn(|| self.fill(&ballot)).take(proposer::FILLERS_MAX));
         let state: (&mut dyn Application, _) = (&mut *self.app, &mut self.mempool);
         let block = match self.proposer.command_mut().build(facts!(self), state, &ballot, is_new) {
             Ok(Some(built)) => self.executor.adopt_own(&mut surroundings!(self), built),
@@ -99,8 +106,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         };
         let (facts, partition) = (facts!(self), self.cx.config.partition);
-        let is_unlisted = block.header.draft.settled > self.proposer.command().listed;
-        let verdict = is_unlisted.then(|| proposer::verdict(facts, &block.header.draft)).flatten().unwrap_or_default();
+        let drafts = fillers.iter().chain([&block]).map(|block| &block.header.draft);
+        let unlisted = drafts.filter(|draft| draft.settled > self.proposer.command().listed);
+        let verdict = Vec::from_iter(unlisted.filter_map(|draft| proposer::verdict(facts, draft)).flatten());
         let cargo = Cargo {
             partition,
             domain: self.cx.config.network.domain(partition),
@@ -108,6 +116,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             hash: block.header.hash(),
             salt: VoteSalt([0; _]),
             block: Some(block),
+            fillers,
             quorums: if is_new { facts.justification(&ballot) } else { verdict },
             ballot,
         };
@@ -119,6 +128,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(crate) fn on_tip_listed(&mut self, tip: &Cargo) {
         let listed = &mut self.proposer.command_mut().listed;
         *listed = tip.height.max(*listed);
+    }
+
+    fn fill(&mut self, ballot: &Ballot) -> Option<Arc<Block>> {
+        let built = self.proposer.command_mut().fill(facts!(self), (&mut *self.app, &mut self.mempool), ballot)?;
+        Some(self.executor.adopt_own(&mut surroundings!(self), built))
     }
 
     /// A leaf for another list, with all that a voter may lack, if it is still wanted. One that no quorum has cast is only
@@ -168,6 +182,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if whole.block.header.draft.settled > self.chain.unanimous_height() {
             self.prove_decision();
         }
+        self.take_fillers(captain, cargo);
         self.executor.receive(self.chain.tree(), Whole { is_proposed: true, ..whole });
         receiving!(self).execute_wanted();
         self.chain.set_followed(&cargo.hash, true);
@@ -187,6 +202,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When it needs a tick although it has had none since its last cargo, since that should be decided by then.
     pub fn decision_due(&self) -> Option<Duration> {
         facts!(self).excused_until()
+    }
+
+    /// Like any ancestors, they are executed only if the leaf's block leads to them.
+    fn take_fillers(&mut self, captain: Identity, cargo: &Cargo) {
+        for whole in cargo.fillers.iter().filter_map(|filler| Whole::check(&self.cx, filler.clone(), Some(captain))) {
+            self.voter.on_header(&self.cx, whole.hash, &whole.block.header);
+            self.executor.receive(self.chain.tree(), Whole { is_proposed: true, ..whole });
+        }
     }
 
     /// This validator's vote on a leaf, if it has cast that.
@@ -237,6 +260,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 let is_higher = |(_, old): &(_, Quorum)| old.statement.height < quorum.statement.height;
                 if quorum.statement.kind == Kind::TwoA && self.lending.unchecked.as_ref().is_none_or(is_higher) {
                     self.lending.unchecked = Some((from, quorum));
+                    self.schedule.want_tick_if(self.is_on_shift());
                 }
                 false
             }

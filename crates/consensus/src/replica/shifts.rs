@@ -7,6 +7,7 @@ use chimera_types::{Application, Disk, Hash, Identity, LedgerId, Party};
 use super::Replica;
 use crate::durations::{CLIENT_WAITS_FOR, DARK_AFTER, STUCK_AFTER};
 use crate::duties::Asker;
+use crate::facts::facts;
 use crate::pacemaker::pause;
 use crate::upkeep::{Lane, Need, Ranks};
 use crate::{Message, Output};
@@ -15,6 +16,8 @@ use crate::{Message, Output};
 const LENIENCY_IN_BACKLOG: u32 = 3;
 /// Any message may be lost, so further ones are.
 const UNSENT_MAX: usize = 32;
+/// A rank that is later than any time.
+const AFTER_CLIENTS: u64 = 1 << 62;
 
 #[derive(Default)]
 pub(super) struct Shifts {
@@ -55,7 +58,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         (self.has_upkeep() || self.shifts.is_on || winds_down) && !self.is_awaited()
     }
 
-    fn is_awaited(&self) -> bool {
+    /// Whether a client has lately been waiting for it.
+    pub fn is_awaited(&self) -> bool {
         self.shifts.awaited_at.is_some_and(|at| self.cx.now.monotonic < at + CLIENT_WAITS_FOR)
     }
 
@@ -77,8 +81,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn move_up(&mut self) {
-        if self.has_upkeep() && !self.shifts.ranks.contains_key(&Lane::Awaited) {
-            self.shifts.ranks.insert(Lane::Awaited, self.cx.now.wall_ms);
+        // A gateway that catches up reads in all of its partitions, and no client need be waiting for those.
+        let rank = self.cx.now.wall_ms + if self.is_awaited() { 0 } else { AFTER_CLIENTS };
+        let is_behind = |&old: &u64| old >= AFTER_CLIENTS && rank < AFTER_CLIENTS;
+        if self.has_upkeep() && self.shifts.ranks.get(&Lane::Awaited).is_none_or(is_behind) {
+            self.shifts.ranks.insert(Lane::Awaited, rank);
             self.schedule.want_tick();
         }
     }
@@ -197,11 +204,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         !self.mempool.is_empty() || (!self.is_dormant() && self.is_busy())
     }
 
-    /// At the start of a tick. Blocks that have fallen due in a dormant partition are upkeep.
-    pub(super) fn review_upkeep(&mut self) {
+    /// Blocks that have fallen due in a dormant partition are upkeep.
+    pub(super) fn defer_due_block(&mut self) {
         if self.dormancy.is_dormant && self.must_wait() && self.is_block_due(Asker::Leader) {
             (self.shifts.due_ms, self.cx.defers_blocks) = (self.block_due_ms(Asker::Leader), true);
+            self.schedule.want_tick();
         }
+    }
+
+    /// At the start of a tick.
+    pub(super) fn review_upkeep(&mut self) {
+        self.defer_due_block();
         self.cx.is_paused = self.paused_until().is_some();
         let has_gone_solo = !std::mem::take(&mut self.cx.known_dark).is_empty() && !self.is_joint();
         if (self.shifts.is_on || has_gone_solo) && !self.shifts.gone.is_empty() {
@@ -251,11 +264,32 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
+    /// Whether a captain can make the blocks that its upkeep needs.
+    pub(crate) fn has_light_upkeep(&self) -> bool {
+        self.is_lent()
+            && self.dormancy.dark.is_empty()
+            && !self.cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
+    }
+
+    /// Such a shift takes a step at each tick, and so needs no quick timer.
+    pub(super) fn is_in_sweep(&self) -> bool {
+        self.shifts.is_on && self.has_light_upkeep() && !self.is_awaited() && !self.cx.is_paused
+    }
+
     pub(super) fn has_upkeep(&self) -> bool {
         !self.shifts.ranks.is_empty() || self.cx.defers_blocks
     }
 
-    /// Its leader's last heartbeats cost little, and needn't be waited for.
+    /// Whether the decision of a captain's last block has come, and only waits for the next list of tips to be verified.
+    fn awaits_only_tips(&self) -> bool {
+        let (now, first) = (self.cx.now.monotonic, self.cx.ledgers()[0]);
+        let decided = self.lending.unchecked.as_ref().map(|(_, decision)| decision.statement.height);
+        facts!(self).excused_until().is_some()
+            && decided >= Some(self.offers.tip(first).max(self.executor.pad_to(first)))
+            && self.mempool.only_waits(now)
+    }
+
+    /// Its leader's last heartbeats cost little, and needn't be waited for. Nor need a list of tips.
     fn has_done_upkeep(&self) -> bool {
         let is_settled = |ledger| self.has_started(ledger) && !self.expects_block(ledger);
         let is_idle = || {
@@ -263,6 +297,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 && !(self.has_work() || self.is_block_due(Asker::Voter))
                 && self.live_ledgers().all(is_settled)
         };
-        self.mempool.is_empty() && (self.dormancy.is_dormant || is_idle())
+        self.awaits_only_tips() || (self.mempool.is_empty() && (self.dormancy.is_dormant || is_idle()))
     }
 }

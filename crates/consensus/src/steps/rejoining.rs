@@ -28,7 +28,13 @@ impl<D: Disk> Rejoining<'_, D> {
         if waiting.is_empty() {
             return;
         }
-        let (query, mut unheard) = (self.rejoin.is_query_due(self.cx.now.monotonic), Vec::new());
+        // A captain must know where to build before it can order its own marker.
+        let is_unsure = |&ledger: &LedgerId| self.cx.mine().contains(&ledger) && !self.reader.has_been_fresh(ledger);
+        if facts!(self).is_captain() && !self.reader.is_active(self.cx) && waiting.iter().any(is_unsure) {
+            gossiping!(self).begin_read();
+        }
+        let query = self.rejoin.is_query_due(self.cx.now.monotonic) | std::mem::take(&mut self.rejoin.is_marker_due);
+        let mut unheard = Vec::new();
         for ledger in waiting {
             match rejoin::next_step(facts!(self), self.reader, ledger, query) {
                 Some(Step::Read) => _ = gossiping!(self).begin_read(),

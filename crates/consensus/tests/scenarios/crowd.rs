@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use chimera_consensus::convoy::{Convoys, Fleet, Signal};
 use chimera_consensus::*;
+use chimera_types::testing::take_simulated_work;
 use chimera_types::*;
 
 use crate::cluster::{secret, set};
@@ -34,7 +36,9 @@ enum Event {
     Message(usize, PartitionId, Option<Box<Message>>),
     Pulse(usize, Option<Pulse>),
     Read(usize, Option<ReadMessage>),
+    Signal(usize, Signal),
     Timer(PartitionId),
+    Engine,
     Lookout,
     Work,
 }
@@ -48,8 +52,28 @@ struct Seat {
     news: Option<Entry>,
 }
 
+struct Seats<'a>(&'a mut BTreeMap<PartitionId, Seat>);
+
+impl Fleet for Seats<'_> {
+    type App = Tape;
+    type Disk = MemoryDisk;
+
+    fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica<Tape, MemoryDisk>) -> T) -> Option<T> {
+        self.0.get_mut(&id).map(|seat| step(&mut seat.replica))
+    }
+}
+
+struct Engine {
+    convoys: Convoys,
+    inbox: Vec<(usize, Signal)>,
+    timer_at: Duration,
+    /// It takes turns with the replicas.
+    was_last: bool,
+}
+
 struct Process {
     is_up: bool,
+    engine: Option<Engine>,
     seats: BTreeMap<PartitionId, Seat>,
     lookout: Lookout,
     reads: Reads,
@@ -60,10 +84,13 @@ struct Process {
 }
 
 impl Process {
-    fn new(index: usize, now: Duration) -> Process {
+    fn new(index: usize, (network, beat): (&Arc<Network>, Option<Duration>), now: Duration) -> Process {
+        let convoys = |beat| Convoys::new(network.clone(), secret(index), Hash::of("run", &now.as_micros()), beat);
+        let engine =
+            beat.map(|beat| Engine { convoys: convoys(beat), inbox: Vec::new(), timer_at: now, was_last: false });
         let (run, (seats, ready)) = (now.as_micros() as u64, Default::default());
         let (lookout, reads) = (Lookout::new(run, now), Reads::new(secret(index).identity(), run));
-        Process { is_up: true, seats, lookout, reads, ready, next: 0, is_working: false }
+        Process { is_up: true, engine, seats, lookout, reads, ready, next: 0, is_working: false }
     }
 }
 
@@ -72,12 +99,15 @@ impl Process {
 pub struct Tally {
     pub cpu: Duration,
     pub timeout_votes: usize,
+    /// When a validator last had a block of the hub's partitions decided.
+    pub decided_at: Duration,
     /// The bystander books five times a second. A wait that goes on counts as it stands.
     pub longest_wait: Duration,
 }
 
 pub struct Crowd {
     network: Arc<Network>,
+    beat: Option<Duration>,
     lineages: Lineages,
     pub hubs: Vec<PartitionId>,
     bystanders: PartitionId,
@@ -100,7 +130,7 @@ pub fn hubs_set(epoch: Epoch) -> Arc<ValidatorSet> {
 }
 
 impl Crowd {
-    pub fn new(count: u64) -> Crowd {
+    pub fn new(count: u64, beat: Option<Duration>) -> Crowd {
         let ledger = |(name, set): (&str, _)| Ledger {
             name: name.into(),
             operator: ACCOUNT.identity(),
@@ -114,12 +144,16 @@ impl Crowd {
             partitions: vec![vec![HUB], vec![PARTNER], vec![THIRD]],
             round_trips_ms: REGIONS.map(|from| (from.into(), REGIONS.map(|to| (to.into(), 4)).into())).into(),
         };
+        let network = Network::with_scheme(genesis, Scheme::Simulated).unwrap();
         let mut crowd = Crowd {
-            network: Network::with_scheme(genesis, Scheme::Simulated).unwrap(),
+            network: network.clone(),
+            beat,
             lineages: Lineages::default(),
             hubs: (0..count).map(|serial| PartitionId::opened(&[HUB, PARTNER], serial).unwrap()).collect(),
             bystanders: PartitionId::opened(&[PARTNER, THIRD], 0).unwrap(),
-            processes: (0..=GATEWAY).map(|index| Process::new(index, Duration::from_secs(100))).collect(),
+            processes: (0..=GATEWAY)
+                .map(|index| Process::new(index, (&network, beat), Duration::from_secs(100)))
+                .collect(),
             identities: (0..=GATEWAY).map(|index| secret(index).identity()).collect(),
             events: BTreeMap::new(),
             count: 0,
@@ -151,6 +185,7 @@ impl Crowd {
         let config = Config {
             accounts: Vec::from_iter((index == GATEWAY).then(|| ACCOUNT.clone())),
             nonce: Hash::of("nonce", &(index as u64, self.now.as_micros())),
+            timing: Timing { beat: self.beat, ..Timing::default() },
             history: History { lineages: self.lineages.clone(), ..History::default() },
             ..fakes::config(&self.network, id, &secret(index), &format!("r{}", index % 3))
         };
@@ -203,6 +238,13 @@ impl Crowd {
         self.call(index, id);
     }
 
+    /// As from the gateway.
+    pub fn tell_validators(&mut self, id: PartitionId, message: Message) {
+        for index in VALIDATORS {
+            self.schedule(self.now + DELAY, index, Event::Message(GATEWAY, id, Some(message.clone().into())));
+        }
+    }
+
     pub fn kill(&mut self, index: usize) {
         self.processes[index].is_up = false;
         self.events.retain(|_, (to, _)| *to != index);
@@ -210,11 +252,20 @@ impl Crowd {
     }
 
     pub fn start(&mut self, index: usize) {
-        let old = std::mem::replace(&mut self.processes[index], Process::new(index, self.now));
+        self.start_on(index, |replica| (*replica.app(), replica.into_disk(), Standing::Starting));
+    }
+
+    pub fn start_on_empty_disk(&mut self, index: usize) {
+        self.start_on(index, |_| (Tape::default(), MemoryDisk::default(), Standing::Lost));
+    }
+
+    fn start_on(&mut self, index: usize, keep: fn(Replica<Tape, MemoryDisk>) -> (Tape, MemoryDisk, Standing)) {
+        let new = Process::new(index, (&self.network, self.beat), self.now);
+        let old = std::mem::replace(&mut self.processes[index], new);
         self.schedule(self.now, index, Event::Lookout);
         for (id, Seat { replica, .. }) in old.seats {
-            let tape = *replica.app();
-            self.open(index, id, (replica.into_disk(), tape), Standing::Starting);
+            let (tape, disk, standing) = keep(replica);
+            self.open(index, id, (disk, tape), standing);
         }
         let unanswered = Vec::from_iter(self.unanswered.keys().copied().filter(|_| index == GATEWAY));
         unanswered.into_iter().for_each(|number| self.submit(GATEWAY, self.bystanders, &Command::Bundle(number)));
@@ -263,6 +314,11 @@ impl Crowd {
             }
             Event::Pulse(from, Some(pulse)) => process.lookout.receive(self.identities[from], pulse, self.now),
             Event::Pulse(from, None) => process.lookout.peer_down(self.identities[from]),
+            Event::Signal(from, signal) => {
+                process.engine.as_mut().unwrap().inbox.push((from, signal));
+                self.wake(index);
+            }
+            Event::Engine => self.wake(index),
             Event::Timer(id) if process.seats[&id].timer_at == self.now => self.call(index, id),
             Event::Timer(_) => {}
             Event::Lookout => {
@@ -270,13 +326,7 @@ impl Crowd {
                 let next = process.lookout.deadline();
                 self.schedule(next, index, Event::Lookout);
             }
-            Event::Work => {
-                process.next ^= usize::from(!process.ready[process.next ^ 1].is_empty());
-                match process.ready[process.next].pop_front() {
-                    Some(id) => self.visit(index, id),
-                    None => process.is_working = false,
-                }
-            }
+            Event::Work => self.work(index),
         }
         let Errands { pulses, turns } = self.processes[index].lookout.errands();
         for (peer, pulse) in pulses {
@@ -302,13 +352,60 @@ impl Crowd {
         {
             process.ready[usize::from(seat.replica.can_wait())].push_back(id);
         }
-        if !std::mem::replace(&mut process.is_working, true) {
+        self.wake(index);
+    }
+
+    fn work(&mut self, index: usize) {
+        if self.run_engine(index) {
+            return;
+        }
+        let process = &mut self.processes[index];
+        process.next ^= usize::from(!process.ready[process.next ^ 1].is_empty());
+        match process.ready[process.next].pop_front() {
+            Some(id) => self.visit(index, id),
+            None => process.is_working = false,
+        }
+    }
+
+    fn wake(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.processes[index].is_working, true) {
             self.schedule(self.now, index, Event::Work);
         }
     }
 
+    /// Returns whether it was the engine's turn.
+    fn run_engine(&mut self, index: usize) -> bool {
+        let (clock, Process { engine, seats, ready, .. }) = (self.clock(), &mut self.processes[index]);
+        let Some(Engine { convoys, inbox, timer_at, was_last }) = engine else { return false };
+        let (due, must_yield) = (convoys.deadline(), *was_last && ready.iter().any(|queue| !queue.is_empty()));
+        *was_last = !must_yield && (due <= self.now || convoys.has_errands() || !inbox.is_empty());
+        if !*was_last {
+            if std::mem::replace(timer_at, due) != due {
+                self.schedule(due.max(self.now), index, Event::Engine);
+            }
+            return false;
+        }
+        take_simulated_work();
+        let received = inbox.len();
+        inbox.drain(..).for_each(|(from, it)| convoys.receive(&mut Seats(seats), self.identities[from], it, clock));
+        convoys.tick(&mut Seats(seats), clock);
+        let (errands, work) = (convoys.errands(), take_simulated_work());
+        let unsigned = errands.sends.iter().flat_map(|(to, signal)| to.iter().map(|peer| (*peer, signal.clone())));
+        let sends = Vec::from_iter(unsigned.chain(errands.signed.into_iter().flat_map(|signed| signed.sends)));
+        let spent = TURN_COST * (1 + errands.turns.len() as u32)
+            + MESSAGE_COST * (received + sends.len()) as u32
+            + SIGNATURE_COST * (work.shares + work.pairings) as u32;
+        self.tally.cpu += spent;
+        for (peer, signal) in sends {
+            self.schedule(self.now + spent + DELAY, self.index_of(&peer), Event::Signal(index, signal));
+        }
+        errands.turns.into_iter().for_each(|id| self.call(index, id));
+        self.schedule(self.now + spent, index, Event::Work);
+        true
+    }
+
     fn visit(&mut self, index: usize, id: PartitionId) {
-        let (clock, Process { seats, lookout, reads, .. }) = (self.clock(), &mut self.processes[index]);
+        let (clock, Process { seats, lookout, reads, engine, .. }) = (self.clock(), &mut self.processes[index]);
         let Seat { replica, inbox, timer_at, is_ready, news } = seats.get_mut(&id).unwrap();
         let mut spent = TURN_COST;
         for (from, message) in inbox.drain(..) {
@@ -323,7 +420,10 @@ impl Crowd {
         for output in fakes::turn(replica, clock) {
             match output {
                 Output::Send { to, message, .. } => sends.push((to, message)),
-                Output::Decided { block, .. } => decided.extend(block.entries.iter().map(Entry::hash)),
+                Output::Decided { block, .. } => {
+                    decided.extend(block.entries.iter().map(Entry::hash));
+                    self.tally.decided_at = if id == self.bystanders { self.tally.decided_at } else { self.now };
+                }
                 Output::Row(row) => reads.post(row, self.now),
                 Output::Evidence(evidence) => panic!("a correct validator is accused: {evidence:?}"),
                 _ => {}
@@ -333,6 +433,7 @@ impl Crowd {
         decided.iter().filter(|_| index != GATEWAY).for_each(|entry| replica.stop_carrying(entry));
         news.take_if(|_| replica.takes_news(HUB, 0)).into_iter().for_each(|news| _ = replica.carry(news).unwrap());
         lookout.attend(replica, self.now);
+        engine.iter_mut().for_each(|engine| engine.convoys.attend(replica, clock));
         spent += sends.iter().map(|(to, message)| cost(message) + MESSAGE_COST * to.len() as u32).sum::<Duration>();
         let done_at = self.now + spent;
         let (due, was_due) = (replica.deadline().max(done_at), *timer_at);

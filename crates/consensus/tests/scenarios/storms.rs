@@ -2,16 +2,22 @@
 
 use std::time::Duration;
 
-use chimera_consensus::Message;
+use chimera_consensus::{Message, WINDOW};
 
 use crate::crowd::{Crowd, GATEWAY, HUB, HUBS_OWN, PARTNER, Tally, VALIDATORS, hubs_set};
 use crate::fakes::Command;
 
 const PARTITIONS: usize = 300;
+/// The crowd has no base chains, so the captain stays.
+const CAPTAIN: usize = 3;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn crowd() -> Crowd {
-    Crowd::new(PARTITIONS as u64)
+    Crowd::new(PARTITIONS as u64, None)
+}
+
+fn crowd_in_convoys() -> Crowd {
+    Crowd::new(PARTITIONS as u64, Some(Duration::from_millis(25)))
 }
 
 /// Runs until every replica of the hub's partitions rests, which must be within so many seconds.
@@ -56,7 +62,10 @@ fn a_booking_takes_its_partition_out_of_the_queue() {
 
 #[test]
 fn holds_that_end_everywhere_while_a_ledger_is_dark_and_its_return_hold_up_no_bystander() {
-    let mut crowd = crowd();
+    survive_outage(crowd());
+}
+
+fn survive_outage(mut crowd: Crowd) {
     crowd.kill(HUBS_OWN);
     crowd.hold_until(crowd.clock().wall_ms + 2_000);
     let tally = settle(&mut crowd, &[0, 1, 2, 3, GATEWAY], 60);
@@ -96,4 +105,82 @@ fn partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
     crowd.losing = |_, _, _| false;
     settle(&mut crowd, &EVERYONE, 120);
     assert_eq!(crowd.count(GATEWAY, |replica| replica.is_joint()), PARTITIONS);
+}
+
+/// Settles an event that must need no election, and returns its tally and how long its blocks took.
+#[track_caller]
+fn sweep(crowd: &mut Crowd, event: impl FnOnce(&mut Crowd)) -> (Tally, Duration) {
+    let began = crowd.now;
+    event(crowd);
+    let tally = settle(crowd, &EVERYONE, 40);
+    let length = tally.decided_at.saturating_sub(began);
+    assert!(tally.longest_wait < SECOND && tally.timeout_votes == 0, "{tally:?}");
+    (tally, length)
+}
+
+#[test]
+fn news_and_handovers_travel_in_sweeps() {
+    let mut crowd = crowd_in_convoys();
+    for (news, most) in [(Command::News(HUB, 0), 4 * SECOND), (Command::NextSet(hubs_set(1)), 8 * SECOND)] {
+        let (_, length) = sweep(&mut crowd, |crowd| crowd.spread(&news));
+        assert!(length > Duration::ZERO && length < most, "{length:?}");
+    }
+    assert_eq!(crowd.count(GATEWAY, |replica| replica.sets().latest(HUB).id.epoch == 1), PARTITIONS);
+}
+
+#[test]
+fn with_convoys_a_restart_of_all_processes_makes_few_blocks_in_idle_partitions() {
+    let mut crowd = crowd_in_convoys();
+    sweep(&mut crowd, |crowd| crowd.spread(&Command::News(HUB, 0)));
+    let height = crowd.replica(0, crowd.hubs[0]).decided(HUB).0;
+    assert_eq!(crowd.count(0, |replica| replica.decided(HUB).0 == height), PARTITIONS);
+    sweep(&mut crowd, |crowd| {
+        EVERYONE.into_iter().for_each(|index| crowd.kill(index));
+        EVERYONE.into_iter().for_each(|index| crowd.start(index));
+    });
+    assert!(VALIDATORS.map(|index| crowd.count(index, |replica| replica.has_started(HUB))).all(|n| n == PARTITIONS));
+    let grown = crowd.count(0, |replica| replica.decided(HUB).0 > height);
+    assert!(grown < PARTITIONS / 10, "{grown}");
+}
+
+#[test]
+fn with_convoys_a_lost_disk_is_padded_many_blocks_at_a_time() {
+    for index in [0, CAPTAIN] {
+        let mut crowd = crowd_in_convoys();
+        let (tally, length) = sweep(&mut crowd, |crowd| {
+            crowd.kill(index);
+            crowd.start_on_empty_disk(index);
+        });
+        assert_eq!(crowd.count(index, |it| it.has_started(HUB) && it.decided(HUB).0 > WINDOW), PARTITIONS);
+        assert!(length < 12 * SECOND, "{tally:?}");
+    }
+}
+
+#[test]
+fn with_convoys_holds_that_end_together_wait_for_their_shifts() {
+    let mut crowd = crowd_in_convoys();
+    crowd.hold_until(crowd.clock().wall_ms + 1_000);
+    crowd.run(1_100);
+    assert!((1..PARTITIONS / 2).contains(&crowd.count(CAPTAIN, |replica| replica.app().due_ms.is_none())));
+    sweep(&mut crowd, |_| {});
+    assert_eq!(crowd.count(0, |replica| replica.app().due_ms.is_none()), PARTITIONS);
+}
+
+#[test]
+fn with_convoys_holds_that_end_while_a_ledger_is_dark_and_its_return_hold_up_no_bystander() {
+    survive_outage(crowd_in_convoys());
+}
+
+#[test]
+fn a_client_goes_before_the_reads_of_a_gateway_that_catches_up() {
+    let mut crowd = crowd();
+    crowd.spread(&Command::News(HUB, 0));
+    crowd.run(100);
+    let (last, height) = (crowd.hubs[PARTITIONS - 1], crowd.replica(0, crowd.hubs[PARTITIONS - 1]).decided(HUB).0);
+    for id in crowd.hubs.clone() {
+        crowd.tell_validators(id, if id == last { Message::Awaited } else { Message::Reading });
+    }
+    crowd.run(500);
+    assert!(crowd.replica(0, last).decided(HUB).0 > height);
+    assert!(crowd.count(0, |replica| replica.decided(HUB).0 > height) < PARTITIONS / 2);
 }

@@ -159,7 +159,7 @@ impl<H: Hook> Common<H> {
         Ok(())
     }
 
-    fn take_in(&mut self, partition: Box<Partition<H>>) -> Result<()> {
+    fn take_in(&mut self, mut partition: Box<Partition<H>>) -> Result<()> {
         let (id, Worker { launcher, tools, calls, .. }) = (partition.id(), &mut self.worker);
         if tools.journal.is_none() && launcher.validates() {
             let (folder, zeros_ahead) = (launcher.data.path(), !launcher.timing(id).on_one_host);
@@ -167,6 +167,8 @@ impl<H: Hook> Common<H> {
             tools.journal = Some(SharedLog::begin(folder, self.number, zeros_ahead, writes, calls.waker.clone())?);
         }
         self.away.remove(&id);
+        // A start brings thousands at once.
+        partition.users.can_wait &= !partition.mailbox().has_haste() && self.parked.iter().all(|it| it.partition != id);
         self.worker.take_in(partition);
         self.parked.retain(|Parked { partition, event, is_known, .. }| {
             if *partition == id {

@@ -2,7 +2,7 @@
 //!
 //! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -54,7 +54,7 @@ impl Harbor {
 #[derive(Default)]
 pub(super) struct Quay {
     /// Each with the tickets of its partitions' logs.
-    unsynced: VecDeque<(Vec<Ticket>, Signed)>,
+    unsynced: Vec<(Vec<Ticket>, Signed)>,
     own_signals: Vec<Signal>,
 }
 
@@ -153,7 +153,7 @@ impl<H: Hook> Worker<H> {
             let ticket = |(id, vote): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync(vote));
             let Some(tickets) = signed.votes.iter().map(ticket).collect() else { continue };
             signed.votes.iter().for_each(|(id, _)| self.call(*id, None));
-            self.quay.unsynced.push_back((tickets, signed));
+            self.quay.unsynced.push((tickets, signed));
         }
     }
 
@@ -162,7 +162,7 @@ impl<H: Hook> Worker<H> {
         let is_synced = |(tickets, signed): &mut (Vec<Ticket>, Signed)| {
             signed.votes.iter().zip(tickets).all(|((id, _), ticket)| self.residents[id].partition.is_synced(*ticket))
         };
-        let ready = Vec::from_iter(std::iter::from_fn(|| self.quay.unsynced.pop_front_if(is_synced)));
+        let ready = Vec::from_iter(self.quay.unsynced.extract_if(.., is_synced));
         for (_, Signed { votes, sends }) in ready {
             for (id, vote) in &votes {
                 self.residents.get_mut(id).into_iter().try_for_each(|resident| resident.partition.note_vote(vote))?;

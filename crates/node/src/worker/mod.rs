@@ -122,7 +122,7 @@ impl<H: Hook> Worker<H> {
             self.waiting_bytes += event.as_ref().map_or(0, weight);
             resident.events.extend(event);
             if !std::mem::replace(&mut resident.is_ready, true) {
-                self.ready.push(id, &resident.partition.users);
+                self.ready.push(id, &resident.partition.users, Instant::now());
             }
         }
     }
