@@ -119,7 +119,7 @@ impl Timing {
         let read_interval = block_interval.unwrap_or(by_size(SHARED_INTERVAL_PER_VALIDATOR));
         let block_interval = block_interval.unwrap_or(usual);
         let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
-        Timing { block_interval, read_interval, timeout, on_one_host: shared, ..least }
+        Timing { block_interval, read_interval, timeout, on_one_host: shared, beat: BEAT, ..least }
     }
 }
 
@@ -134,7 +134,7 @@ impl Default for Timing {
             list_bytes: 7 << 20,
             room_bytes: 128 << 20,
             on_one_host: false,
-            beat: BEAT,
+            beat: None,
         }
     }
 }
