@@ -43,7 +43,9 @@ impl World {
     /// A replica that has every committed block shows a booking as live, or as held, exactly if it is.
     fn check_a_booking(&mut self, seat: Seat) -> Verdict {
         let key = format!("k{}", self.dice.below(self.clients.orders.len()));
-        let (order, height) = (&self.clients.orders[&key], self.books.latest(seat.partition));
+        // A finish has a number, and another key.
+        let Some(order) = self.clients.orders.get(&key) else { return Ok(()) };
+        let height = self.books.latest(seat.partition);
         let inventory = self.processes[seat.process].hosts[&seat.partition].replica.app();
         let (Operation::Book(_), Author::Account(account)) = (&order.operation, &order.author) else { return Ok(()) };
         if order.partition != seat.partition
@@ -125,6 +127,7 @@ impl World {
         };
         let ends = |leaf: &Leaf| match (operation(leaf)?, leaf.verdict.effect) {
             (Operation::Cancel(cancel), Some(Effect::Released)) => Some(cancel.booking.clone()),
+            (Operation::Cancel(finish), Some(Effect::Changed | Effect::Abandoned)) => Some(finish.booking.clone()),
             (Operation::Confirm(confirm), Some(Effect::Confirmed)) => original_of(&confirm.booking),
             (Operation::Book(book), _) if book.hold_ms.is_none() => book.original().cloned(),
             (Operation::Amend(amend), _) => Some(amend.booking.clone()),

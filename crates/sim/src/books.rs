@@ -12,6 +12,7 @@ use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::amending::{as_replacement, owner_of};
 use crate::chains::Known;
+use crate::changing::{Intent, is_same_outcome};
 use crate::rules::Deed;
 use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
@@ -35,8 +36,10 @@ pub struct Booking {
     pub kept: Vec<Unit>,
     /// The ledgers whose legs were sold in the pool that has rules. A leg keeps its deadline wherever it is moved.
     bound: BTreeSet<LedgerId>,
-    /// If its legs are revoked singly: the ledgers that have revoked theirs.
-    revoked: Option<BTreeSet<LedgerId>>,
+    pub is_revoked_by_leg: bool,
+    /// The ledgers that have revoked only their own legs.
+    revoked: BTreeSet<LedgerId>,
+    pub had_intent: bool,
     /// The ledgers that have decided a solo block long after its deadline, and so may have freed their units.
     pub lapsed: BTreeSet<LedgerId>,
     /// Those of its units that such a ledger has moved or withdrawn.
@@ -57,6 +60,7 @@ impl Booking {
 pub struct Live {
     pub units: BTreeSet<Unit>,
     pub expires_ms: Option<u64>,
+    pub has_intent: bool,
 }
 
 /// An order to revoke one booking, which the first committed block from its height on carries out.
@@ -80,6 +84,8 @@ pub struct Books {
     pub pulled: BTreeSet<Unit>,
     /// The committed bookings that hold units, by key. No two operations of a run have the same key.
     pub bookings: BTreeMap<String, Booking>,
+    /// By their bookings.
+    pub intents: BTreeMap<String, Intent>,
     /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
     keys: BTreeMap<String, (u64, Vec<Leaf>)>,
     /// A partition's live bookings after each committed block that changed them.
@@ -125,7 +131,7 @@ impl Books {
     }
 
     /// Whether a booking has an open replacement.
-    fn is_changing(&self, key: &str) -> bool {
+    pub fn is_changing(&self, key: &str) -> bool {
         self.bookings.values().any(|booking| booking.original.as_deref() == Some(key))
     }
 
@@ -136,18 +142,20 @@ impl Books {
     }
 
     /// Ends a booking, and its open replacement.
-    fn end(&mut self, key: &str) {
+    pub fn end(&mut self, key: &str) {
         self.bookings.retain(|own, booking| own != key && booking.original.as_deref() != Some(key));
     }
 
     /// Returns whether the booking has lost that ledger's leg, and stands on.
     fn revoke(&mut self, key: &str, ledger: LedgerId) -> bool {
+        let is_giving_up = self.bookings.get(key).is_some_and(|booking| self.is_giving_up(key, booking, ledger));
         if let Some(booking) = self.bookings.get_mut(key).filter(|one| one.expires_ms.is_none())
-            && let Some(revoked) = &mut booking.revoked
+            && (booking.is_revoked_by_leg || is_giving_up)
             && booking.units.iter().any(|unit| unit.0 != ledger)
         {
             let loses = booking.units.extract_if(.., |unit| unit.0 == ledger).count() > 0;
-            revoked.extend(loses.then_some(ledger));
+            booking.revoked.extend(loses.then_some(ledger));
+            self.intents.entry(key.into()).and_modify(|intent| intent.has_lost_a_leg |= loses);
             self.bookings.retain(|_, other| !loses || other.original.as_deref() != Some(key));
             return loses;
         }
@@ -259,6 +267,7 @@ impl World {
         if expired {
             self.coverage.reach(Path::HoldExpired);
         }
+        let expired = (committed && !draft.is_merge() && self.expire_intents(draft)) || expired;
         let (versions, kept) = (self.rules.version_count(ledger), self.chains.blocks[&hash].kept_home.clone());
         let kept = kept.into_iter().map(|unit| (unit, self.books.places.insert(unit, draft.partition)));
         let moved = Vec::from_iter(kept.filter(|(unit, _)| !self.books.pulled.contains(unit)));
@@ -324,11 +333,12 @@ impl World {
         }
         if committed && (expired || !revoked.is_empty() || !leaves.is_empty()) {
             let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == draft.partition);
-            let live = |booking: &Booking| Live {
+            let live = |key, booking: &Booking| Live {
                 units: booking.units.iter().copied().collect(),
                 expires_ms: booking.expires_ms,
+                has_intent: self.books.intents.contains_key(key),
             };
-            let live = here.map(|(key, booking)| (key.clone(), live(booking))).collect();
+            let live = here.map(|(key, booking)| (key.clone(), live(key, booking))).collect();
             self.books.history.insert((draft.partition, draft.height), live);
         }
         if committed {
@@ -420,7 +430,7 @@ impl World {
     fn is_repeat(&mut self, leaf: &Leaf, draft: &Draft) -> Result<bool, String> {
         let key = leaf.key.to_string();
         match self.books.outcomes(&key).last() {
-            Some(last) if last == leaf => {
+            Some(last) if is_same_outcome(last, leaf) => {
                 self.coverage.reach(Path::KeyRepeated);
                 return Ok(true);
             }
@@ -479,7 +489,11 @@ impl World {
             ensure!(units.is_empty(), "{key} was refused, and took {units:?}");
             self.coverage.reach(Path::Refused);
         }
-        let path = match self.clients.operation(key).ok_or_else(|| format!("nobody sent {key}"))?.clone() {
+        let order = self.clients.orders.get(key).ok_or_else(|| format!("nobody sent {key}"))?;
+        let (operation, step, is_stand_in) = (order.operation.clone(), order.step.clone(), order.is_stand_in());
+        step.iter().try_for_each(|step| self.enter_step(step, leaf, &units, draft))?;
+        let path = match operation {
+            _ if is_stand_in => None,
             Operation::Book(book) => self.enter_booking(&book, leaf, units, draft)?,
             Operation::Cancel(cancel) => self.enter_cancellation(&cancel, leaf, draft)?,
             Operation::Confirm(confirm) => self.enter_confirmation(&confirm, leaf, draft)?,
@@ -540,7 +554,7 @@ impl World {
     }
 
     /// Whether the author must still be able to find this booking.
-    fn is_surely_live(&self, booking: &str, leaf: &Leaf, draft: &Draft) -> bool {
+    pub fn is_surely_live(&self, booking: &str, leaf: &Leaf, draft: &Draft) -> bool {
         self.books.live(booking, &leaf.author).is_some() && !self.may_be_pruned(booking, draft.time_ms)
     }
 
@@ -549,7 +563,8 @@ impl World {
         ensure!(leaf.notes.is_some_and(|notes| notes.remarks.terms == book.terms), "{key} has other terms in its leaf");
         let kept = self.check_kept(book, leaf, &units, draft)?;
         let is_open = |old: &String| {
-            self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some())
+            let has_intent = self.books.intents.contains_key(old);
+            self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some() || has_intent)
                 || (book.hold_ms.is_some() && self.books.is_changing(old))
         };
         let is_given_up = leaf.verdict.reason == Some(Reason::GivenUp);
@@ -604,7 +619,9 @@ impl World {
                 original,
                 kept,
                 bound,
-                revoked: (book.on_revoke == Some(OnRevoke::Leg)).then(BTreeSet::new),
+                is_revoked_by_leg: book.on_revoke == Some(OnRevoke::Leg),
+                revoked: BTreeSet::new(),
+                had_intent: false,
                 lapsed: BTreeSet::new(),
                 resold: Vec::new(),
                 ends_above: None,
@@ -640,9 +657,7 @@ impl World {
             let goes = |unit: &Unit| ledgers.as_ref().is_some_and(|ledgers| ledgers.contains(&unit.0));
             let expected = match (live.units.iter().any(goes), live.units.iter().all(goes)) {
                 _ if ledgers.is_none() => Err(Reason::UnknownLeg),
-                (false, _)
-                    if ledgers.iter().flatten().any(|ledger| live.revoked.iter().any(|by| by.contains(ledger))) =>
-                {
+                (false, _) if ledgers.iter().flatten().any(|ledger| live.revoked.contains(ledger)) => {
                     Ok(Effect::AlreadyRevoked)
                 }
                 (false, _) => Ok(Effect::AlreadyCancelled),

@@ -14,6 +14,7 @@ use chimera_types::{Entry, Handover, Hash, LedgerId, Network, PartitionId, Sets}
 use crate::ageing::BALLAST;
 use crate::amending::owner_of;
 use crate::cast::{HOUSE, KEYS, RING, Weights};
+use crate::changing::{Step, has_half_a_digest, is_same_outcome};
 use crate::process::Process;
 use crate::pulling::is_pull;
 use crate::workload::{POOLS, pool_named};
@@ -31,6 +32,7 @@ pub struct Order {
     pub weights: Option<Weights>,
     /// A booking whose later attempts give it up.
     pub is_impatient: bool,
+    pub step: Option<Step>,
     send_at: Micros,
 }
 
@@ -46,6 +48,8 @@ pub struct Clients {
     pub orders: BTreeMap<String, Order>,
     /// Each booking's key, with every value of `give_up` that it has been sent with.
     pub intents: BTreeSet<(String, bool)>,
+    /// The steps of changes that have been answered.
+    followed: BTreeSet<String>,
     /// By the place of the key in its author's ring.
     signers: BTreeMap<(Seat, String, usize), BatchSigner>,
     /// For each partition, the key that was answered last and the place in its token.
@@ -66,9 +70,9 @@ pub fn receipts_of(receipts: &Receipts, entry: usize) -> impl Iterator<Item = Re
 }
 
 /// `sets` may be from before the network grew.
-fn verify(network: &Network, outcome: &Outcome, operation: &Operation, sets: &Sets) -> Result<(), VerifyError> {
+fn verify(network: &Network, outcome: &Outcome, operation: Option<&Operation>, sets: &Sets) -> Result<(), VerifyError> {
     let proof = outcome.certificate.as_ref().and_then(|certificate| certificate.proof.as_ref());
-    ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check_in(network, outcome, Some(operation).into())
+    ProvenBlock::verify(proof.ok_or(VerifyError::Missing)?, sets)?.check_in(network, outcome, operation.into())
 }
 
 /// Like a real gateway, it sends a move between siblings only once the base chain can reach or open its destination.
@@ -99,6 +103,10 @@ impl Clients {
 impl World {
     /// For the operator that it concerns, or else for the account that nobody restricts.
     pub fn order(&mut self, operation: Operation) -> &mut Order {
+        self.order_as(self.clients.next_key(), operation)
+    }
+
+    pub fn order_as(&mut self, key: String, operation: Operation) -> &mut Order {
         self.trace(|| format!("order {operation:?}"));
         let operator = operation.operator().and_then(|name| self.network.ledger_named(name));
         let order = Order {
@@ -108,10 +116,11 @@ impl World {
             is_unsettled: false,
             weights: None,
             is_impatient: false,
+            step: None,
             send_at: self.now,
             operation,
         };
-        self.clients.orders.entry(self.clients.next_key()).or_insert(order)
+        self.clients.orders.entry(key).or_insert(order)
     }
 
     pub fn repeat_an_order(&mut self) {
@@ -180,6 +189,7 @@ impl World {
                     bundle.gives_up = order.is_impatient && self.clients.intents.contains(&(key.clone(), false));
                     self.clients.intents.insert((key, bundle.gives_up));
                 }
+                order.step.iter().for_each(|step| step.shape(&mut command));
                 let is_alike = |others: &[Command]| others[0].body.kind().is_joint() == order.operation.is_joint();
                 match batches.iter_mut().find(|(at, by, others)| *at == seat && *by == order.author && is_alike(others))
                 {
@@ -267,18 +277,24 @@ impl World {
             self.clients.orders.entry(leaf.key.to_string()).and_modify(|order| order.is_unsettled |= leaf.is_put_off());
         }
         let all = (0..receipts.entries().len()).flat_map(|entry| receipts_of(&receipts, entry));
+        let mut steps = Vec::new();
         for receipt in all.filter(|receipt| owner_of(&receipt.leaf) == operator) {
             let key = receipt.leaf.key.to_string();
             let order = self.clients.orders.get_mut(&key).ok_or_else(|| format!("nobody sent {key}"))?;
-            let (leaf, decided) = (&receipt.leaf, self.books.outcomes(&key));
-            ensure!(decided.contains(leaf), "P1: {key} got {leaf:?}, and the ledgers decided {decided:?}");
+            let (leaf, decided) = (&receipt.leaf.clone(), self.books.outcomes(&key));
+            let is_decided = decided.iter().any(|decided| is_same_outcome(decided, leaf));
+            ensure!(is_decided, "P1: {key} got {leaf:?}, and the ledgers decided {decided:?}");
             let proof = replica.proof(&hash).map(Into::into);
             let mut names = PoolNames::of(&order.operation);
             replica.app().name_pools(leaf, &mut names);
             let outcome = receipt.outcome_with(&self.network, &names, None, Assurance::Full, proof);
-            verify(&self.network, &outcome, &order.operation, replica.sets())
+            let is_its_own = order.step.is_none() || !(order.is_stand_in() || has_half_a_digest(leaf));
+            verify(&self.network, &outcome, is_its_own.then_some(&order.operation), replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
             (order.answered, order.is_unsettled) = (true, false);
+            if order.step.is_some() && self.clients.followed.insert(key.clone()) {
+                steps.push((key.clone(), leaf.clone()));
+            }
             if matches!(order.operation, Operation::Approve(_)) {
                 self.clients.approvals.insert(key.clone(), (outcome.clone(), replica.sets().history()));
             }
@@ -286,6 +302,7 @@ impl World {
             let place = places.and_then(|places| places.first().copied()).ok_or("P4: an answer has no valid token")?;
             self.clients.tokens.insert(seat.partition, (key, place));
         }
+        steps.iter().for_each(|(key, leaf)| self.follow_up(key, leaf));
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ mod audit;
 mod books;
 mod cast;
 mod chains;
+mod changing;
 mod clients;
 mod convoying;
 mod coverage;
@@ -63,6 +64,7 @@ mod wire;
 mod workload;
 mod world;
 
+pub use changing::CHANGING_BIT;
 pub use convoying::CONVOY_BIT;
 pub use coverage::{Coverage, Path};
 pub use joining::JOINING_SEEDS;

@@ -143,10 +143,11 @@ impl World {
         for (key, shown) in bookings {
             let first = self.books.outcomes(key).first().map(|leaf| leaf.height.0).filter(|first| first <= height);
             let agrees = match (shown.state, live.get(key)) {
-                (BookingState::Pending, _) => !is_last,
+                (BookingState::Pending, live) => !is_last || live.is_some_and(|live| live.has_intent),
                 (BookingState::Unknown, _) => first.is_none(),
                 (BookingState::Booked | BookingState::Held, live) => {
-                    live == Some(&&Live { units: self.units_in(&shown.holds), expires_ms: shown.expires_ms })
+                    let (units, expires_ms) = (self.units_in(&shown.holds), shown.expires_ms);
+                    live == Some(&&Live { units, expires_ms, has_intent: false })
                 }
                 (BookingState::Expired, Some(live)) => {
                     let lapse = |ledger| self.books.first_lapses.get(key)?.get(&ledger);

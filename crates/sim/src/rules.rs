@@ -458,6 +458,8 @@ impl World {
             Some(Reason::Retired) if books || !deed.confirms.is_empty() => (may_any(&confirms_retired), Path::Refused),
             Some(_) => return Ok(None),
             None if matches!(self.clients.operation(&key.to_string()), Some(Operation::Attest(_))) => return Ok(None),
+            // Its units are those that it has released.
+            None if verdict.effect == Some(Effect::Changed) => return Ok(None),
             None => {
                 let mut taken = units_of(&deed.leaf, sides[0].0);
                 taken.retain(|unit| !deed.kept.units.contains(unit));
@@ -476,7 +478,7 @@ impl World {
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
                 let stays = |_, rules: &Version| !rules.has_left(deed.partition, &self.network);
                 ensure!(!books || may_all(&stays), "one of its ledgers has left");
-                let binds = books || confirms;
+                let binds = books || confirms || verdict.effect == Some(Effect::Intended);
                 ensure!(!binds || may_all(&|_, rules| !rules.suspends(author)), "{author:?} is suspended");
                 ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");
                 ensure!(!(books && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");

@@ -86,6 +86,10 @@ impl World {
         if self.dice.percent(4) {
             self.order_a_statement(ledger, partition);
         }
+        if self.has_changes && self.dice.percent(40) {
+            self.order_a_change(partition);
+            self.dice.percent(25).then(|| self.order_a_revocation(ledger, partition));
+        }
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),
             0..56 => self.order_for_an_account(partition),

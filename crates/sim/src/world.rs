@@ -117,6 +117,7 @@ pub struct World {
     pub tracing: bool,
     pub has_leaving: bool,
     pub has_lists: bool,
+    pub has_changes: bool,
 }
 
 impl World {
@@ -124,7 +125,8 @@ impl World {
         let mut dice = Dice::new(seed);
         let (has_lists, is_wide) = (seed & crate::LISTED_BIT != 0, seed & crate::WIDE_BIT != 0);
         let beat = (seed & crate::CONVOY_BIT != 0).then(|| crate::convoying::draw_beat(&mut dice));
-        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT);
+        let has_changes = seed & crate::CHANGING_BIT != 0;
+        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT | crate::CHANGING_BIT);
         chimera_types::testing::watch_signings();
         let theme = Theme::of(seed);
         let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
@@ -167,6 +169,7 @@ impl World {
             coverage: Coverage::default(),
             has_leaving: seed & crate::LEAVING_BIT != 0,
             has_lists,
+            has_changes,
             digest: Hash::ZERO,
             events: 0,
             tracing,

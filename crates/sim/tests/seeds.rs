@@ -1,5 +1,6 @@
 use chimera_sim::{
-    CONVOY_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
+    CHANGING_BIT, CONVOY_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT,
+    run, survey,
 };
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
@@ -77,6 +78,16 @@ fn a_ledger_leaves_listed_and_opened_partitions_whatever_its_partner_does() {
         let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
         assert!(failures.is_empty(), "{}", failures.join("\n"));
         assert!([Path::LeftAlone, Path::RefusedForLeaving].iter().all(|&path| survey.coverage.count(path) > 0));
+    }
+}
+
+#[test]
+fn trips_change_their_suppliers_amid_everything_else() {
+    let survey = survey(CHANGING_BIT..CHANGING_BIT + 48, cores(), |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate] {
+        assert!(survey.coverage.count(path) > 0, "{path:?}");
     }
 }
 
