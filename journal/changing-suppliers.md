@@ -1,0 +1,46 @@
+# A standing trip changes its suppliers
+
+## The problem
+
+A replacement had to stay in its partition. So swapping a flight for a train meant cancelling the whole trip and booking again, and a rival could take the room in between. A client could book the train alone and cancel the flight's leg, but if it died between the two, the traveler had both.
+
+## Options
+
+`models/changing.py` tries every order of the writes, with gateways that die, an expiry, revocations, amendments, marks and an outage. The form that was built holds in its 266 states.
+
+| Option | Why it was or wasn't chosen |
+|---|---|
+| One block across both partitions | It needs every old ledger, even the airline that is to go, to share a partition with the railway. Not built. |
+| Move the room to the new partition | The hotel would have to share one with the railway, and a booked unit would be in transit. Not built. |
+| The gateway books and then cancels, or the reverse | A crash between them leaves both legs or neither, and nobody knows that a change was under way. |
+| A held replacement in the old partition, confirmed afterwards | It exists already. But an amendment, a mark, a suspension, a retirement or a lapse ends it or bars its confirmation, perhaps after the train is booked. |
+| **An intent: a note on the old booking** | It judges once whether the legs may go, so the finish can't be refused. The booking keeps its key and the legs that stay, and no unit moves. |
+
+The price is that the trip is two bookings afterwards.
+
+## What the model decided
+
+- **A finisher gives the decision up before it drops the intent.** A key without an outcome may still get one. The finisher lacks the request, so a give-up can name a booking by its digest.
+- **The decision's digest covers the change.** Otherwise another booking with the same key passes for it.
+- **The decision is refused from 30 s before the intent expires.** That is the 15 s after which any gateway finishes a change, and three times the clocks' tolerance.
+- **No finish after the expiry.** The account may have relied on the flight by then and cancelled the train. So if the old partition is dark until the expiry, the traveler has both. The other way out would bind an airline beyond its deadline.
+- **The old booking reads as `pending`, and can't be replaced.** A replacement would carry the flight off under another key.
+- **A revocation of a leg that is to go takes only that leg, until the change fails.** The cancelled flight is the usual reason for a change, and must not take the room with it.
+
+The intent seals where the change is decided with the account's `traveler_key`, so the airline doesn't learn who replaces it.
+
+## A night more
+
+`add` is a kept leg and a new choice at once. The new nights are judged as a sale, and the old ones aren't. The units that it wants depend on the booking, so they are outside the operation's digest, and the gateway only guesses them in order to pull.
+
+## Measurements
+
+`benchmarks/changes` made 1,000 changes from 8 clients on the `small` network with wide-area delays, while a rival bought rooms and seats, and 47 gateways and 13 leaders were killed. This is one run of a debug build on an overloaded machine, before convoys.
+
+| The trip ended with | The client was told | The client vanished |
+|---|---|---|
+| The room and the train | 549 | 165 |
+| The room and the flight | 157 | 129 |
+| No room, both legs or neither | 0 | 0 |
+
+Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile.
