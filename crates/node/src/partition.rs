@@ -316,10 +316,13 @@ impl<H: Hook> Partition<H> {
                 return Ok(Next::Stop);
             }
             self.turn_at = if is_unfinished { Duration::ZERO } else { self.deadline(replica) };
-        } else if let Some(overdue_at) = replica.decision_due() {
-            self.turn_at = self.turn_at.min(overdue_at);
         }
         self.report.turn(replica, self.started.elapsed());
+        Ok(Next::Visit(self.next_visit(replica)))
+    }
+
+    fn next_visit(&mut self, replica: &mut Replica) -> Option<Instant> {
+        self.turn_at = replica.decision_due().map_or(self.turn_at, |overdue_at| overdue_at.min(self.turn_at));
         let chores = [
             (!self.own_messages.is_empty()).then_some(Duration::ZERO),
             self.storage.deadline(replica.disk_mut()),
@@ -328,7 +331,7 @@ impl<H: Hook> Partition<H> {
         ];
         // Never before now, so that one which always has more to do can't stay ahead of its neighbors' timers.
         let due = chores.into_iter().flatten().fold(self.turn_at, Duration::min).max(self.started.elapsed());
-        Ok(Next::Visit(self.started.checked_add(due)))
+        self.started.checked_add(due)
     }
 
     fn must_stop(&mut self, replica: &Replica) -> Result<bool> {

@@ -224,7 +224,8 @@ impl Captain {
         let is_fit =
             |member: &&Identity| !self.failed.bars(member, turn.now.monotonic) && !self.broken.contains(member);
         let others = anchorage.placement.regions.iter().filter(|region| !region.members.contains(&own.me));
-        let others = others.filter_map(|region| region.members.iter().find(is_fit));
+        let others =
+            others.filter_map(|region| region.members.iter().filter(is_fit).min_by_key(|it| reigns.seats_of(it)));
         let aggregators = Vec::from_iter([&own.me].into_iter().chain(others).take(AGGREGATORS_MAX).copied());
         let mut cargo = cargo.into_iter().peekable();
         while let Some(first) = cargo.peek() {

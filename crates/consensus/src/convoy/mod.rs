@@ -290,7 +290,11 @@ impl Convoys {
             Signal::Shares { convoy, kind, shares } if self.reigns.is_voter(&from) => {
                 match voyages.get_mut(&convoy).filter(|voyage| voyage.summing.is_some()) {
                     Some(voyage) => {
-                        stirred.extend(self.scrutiny.count(turn, voyage, from, kind, shares).then_some(convoy))
+                        if self.scrutiny.count(turn, voyage, from, kind, shares) {
+                            // A tick may have other convoys to execute first.
+                            voyage.pass_on(turn);
+                            stirred.insert(convoy);
+                        }
                     }
                     None => self.early.keep(convoy, from, kind, shares),
                 }

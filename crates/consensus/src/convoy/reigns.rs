@@ -151,6 +151,11 @@ impl Reigns {
         self.anchors.get(&partition).copied()
     }
 
+    /// Of how many anchors a validator is, which is a measure of its other work.
+    pub fn seats_of(&self, validator: &Identity) -> usize {
+        self.anchorages.values().filter(|it| it.placement.committee.index_of(validator).is_some()).count()
+    }
+
     pub fn is_voter(&self, peer: &Identity) -> bool {
         self.voters.contains(peer)
     }

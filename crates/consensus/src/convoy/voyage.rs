@@ -150,13 +150,18 @@ impl Voyage {
         }
     }
 
-    /// Does all that has become possible.
-    pub fn advance(&mut self, turn: &mut Turn<impl Fleet>) {
+    /// An aggregator sends the sums that are ready.
+    pub fn pass_on(&mut self, turn: &mut Turn<impl Fleet>) {
         if let Some(summing) = &mut self.summing {
             self.rounds
                 .iter()
                 .for_each(|it| summing.pass_on(it.kind, turn.now.monotonic >= it.overdue_at, turn.errands));
         }
+    }
+
+    /// Does all that has become possible.
+    pub fn advance(&mut self, turn: &mut Turn<impl Fleet>) {
+        self.pass_on(turn);
         let (captain, now) = (self.manifest.head.id.captain, turn.now);
         for (cargo, is_loaded) in self.manifest.cargo.iter().zip(&mut self.is_loaded).filter(|(_, is)| !**is) {
             *is_loaded =

@@ -103,6 +103,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.beat = beat;
     }
 
+    /// Whether it orders too much for convoys.
+    pub fn is_bulky(&self) -> bool {
+        self.mempool.bulk.is_great(self.cx.now.wall_ms)
+    }
+
     /// Whether blocks come in convoys.
     pub fn is_lent(&self) -> bool {
         facts!(self).is_lent()

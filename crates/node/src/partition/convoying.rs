@@ -1,5 +1,7 @@
 //! What the convoy engine's driver needs of a partition.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use chimera_consensus::convoy::Cargo;
 use chimera_inventory::ColdStorage;
@@ -30,6 +32,10 @@ impl<H: Hook> Partition<H> {
         self.replica.lock().is_lent()
     }
 
+    pub fn is_bulky(&self) -> bool {
+        self.replica.lock().is_bulky()
+    }
+
     /// A leaf has come, or this validator has sent off one of its `own`.
     pub fn note_cargo(&mut self, Cargo { ballot, block, .. }: &Cargo, is_own: bool) {
         match block {
@@ -48,12 +54,27 @@ impl<H: Hook> Partition<H> {
         result.inspect_err(|_| self.mailbox.bell.ring()).map_err(|problem| self.unread = Some(problem)).ok()
     }
 
-    /// Has the next visit sync all that the log has now, and returns the ticket for that.
-    pub fn ask_for_sync(&mut self, Vote { statement, .. }: &Vote) -> Ticket {
-        let replica = &mut *self.replica.lock();
+    /// Hands a listed vote's log to the journal at once, since a whole list waits for it. Returns the ticket for that, and
+    /// when the next visit is due. `None` if the disk withholds a record.
+    pub fn sync_vote(
+        &mut self,
+        Vote { statement, .. }: &Vote,
+        tools: &mut Tools,
+    ) -> Result<Option<(Ticket, Option<Instant>)>> {
+        let (span, replica) = (self.span.clone(), &mut *self.replica.lock_arc());
         self.stopwatch.note(replica.block(&statement.block).map(|block| Step::Executed(block)));
         self.stopwatch.note(Some(Step::Signed(statement)));
-        self.storage.await_all(replica.disk_mut())
+        let (_entered, ticket) = (span.enter(), self.storage.await_all(replica.disk_mut()));
+        let outcome =
+            self.unread.take().map_or_else(|| ColdStorage::guard(|| self.handle_outputs(replica, tools)), Err);
+        let Ok(has_news) = outcome.map_err(|problem| self.unread = Some(problem)) else {
+            self.mailbox.bell.ring();
+            return Ok(None);
+        };
+        if has_news? || replica.wants_tick() {
+            self.turn_at = Duration::ZERO;
+        }
+        Ok(Some((ticket, self.next_visit(replica))))
     }
 
     pub fn is_synced(&self, ticket: Ticket) -> bool {

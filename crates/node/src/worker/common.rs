@@ -19,7 +19,7 @@ use crate::mailbox::{Allowances, Calls, Mailbox};
 use crate::partition::Partition;
 use crate::rate_limiter::cpu_time;
 
-/// A partition is busy once one visit has taken this long, or all within such a period have and its worker is crowded.
+/// A partition is busy once it has left the convoys for its load, or one visit has taken this long, or all within such a period have and its worker is crowded.
 const BUSY_CPU_MIN: Duration = Duration::from_millis(100);
 /// Until then moving costs more than it saves: handshakes, and a second thread for each frame to the peers that haven't.
 const CROWDED_CPU_MIN: Duration = Duration::from_secs(1);
@@ -123,7 +123,7 @@ impl<H: Hook> Common<H> {
                 self.worker.take_terms();
             }
             events.drain(..).for_each(|event| self.sort(event));
-            self.worker.run_convoys();
+            self.worker.run_convoys()?;
             let began = if self.worker.ready.is_empty() { Duration::ZERO } else { cpu_time() };
             let mut cpu = began;
             while (cpu < began + ROUND_CPU_MAX || self.worker.waiting_bytes > WAITING_BYTES_MAX)
@@ -138,8 +138,7 @@ impl<H: Hook> Common<H> {
                 }
             }
             self.worker.keep_up();
-            self.worker.tools.journal.iter_mut().try_for_each(SharedLog::write)?;
-            self.worker.release_signed()?;
+            self.worker.write_journal()?;
             self.expire();
         }
         Ok(())
@@ -248,10 +247,9 @@ impl<H: Hook> Common<H> {
         self.worker.stir(id, now);
         let used = self.worker.residents.get_mut(&id).expect("it was just visited").usage.add(spent, now);
         let is_crowded = self.usage.add(spent, now) >= CROWDED_CPU_MIN;
-        if (if is_crowded { used } else { spent }) < BUSY_CPU_MIN
-            || self.away.len() >= AWAY_MAX
-            || self.worker.residents[&id].partition.is_lent()
-        {
+        let partition = &self.worker.residents[&id].partition;
+        let is_busy = || (if is_crowded { used } else { spent }) >= BUSY_CPU_MIN || partition.is_bulky();
+        if partition.is_lent() || self.away.len() >= AWAY_MAX || !is_busy() {
             return Ok(());
         }
         self.usage.used = self.usage.used.saturating_sub(used);

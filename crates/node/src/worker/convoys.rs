@@ -14,6 +14,7 @@ use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
 use parking_lot::Mutex;
 
 use super::{Porch, Resident, Worker};
+use crate::journals::SharedLog;
 use crate::launcher::Launcher;
 use crate::mailbox::Bell;
 use crate::partition::read_clocks;
@@ -124,9 +125,12 @@ impl<H: Hook> Worker<H> {
     }
 
     /// A convoy is passed on before it is executed.
-    pub(super) fn run_convoys(&mut self) {
-        self.run_errands();
-        let (Some(convoys), now) = (&mut self.tools.convoys, read_clocks(self.launcher.harbor.started)) else { return };
+    pub(super) fn run_convoys(&mut self) -> Result<()> {
+        self.release_signed()?;
+        self.run_errands()?;
+        let (Some(convoys), now) = (&mut self.tools.convoys, read_clocks(self.launcher.harbor.started)) else {
+            return Ok(());
+        };
         let fleet = &mut Residents(&mut self.residents);
         for signal in self.quay.own_signals.drain(..) {
             convoys.receive(fleet, self.launcher.shared.identity, signal, now);
@@ -135,30 +139,46 @@ impl<H: Hook> Worker<H> {
             convoys.tick(fleet, now);
             *self.launcher.harbor.beat.lock() = convoys.beat(now);
         }
-        self.run_errands();
+        self.run_errands()?;
+        self.write_journal()
     }
 
-    fn run_errands(&mut self) {
-        let Some(errands) = self.tools.convoys.as_mut().filter(|it| it.has_errands()).map(Convoys::errands) else {
-            return;
+    fn run_errands(&mut self) -> Result<()> {
+        let Some(mut errands) = self.tools.convoys.as_mut().filter(|it| it.has_errands()).map(Convoys::errands) else {
+            return Ok(());
         };
         errands.sends.into_iter().for_each(|(to, signal)| self.send_signal(to, signal));
         self.tools.links.flush();
-        errands.turns.into_iter().for_each(|id| self.call(id, None));
         for (chain, conduct) in errands.conduct {
             self.launcher.harbor.conduct.lock().entry(chain).or_default().insert(conduct);
             self.launcher.bell(chain).inspect(Bell::ring);
         }
+        let now = Instant::now();
         for signed in errands.signed {
-            let ticket = |(id, vote): &(_, _)| Some(self.residents.get_mut(id)?.partition.ask_for_sync(vote));
-            let Some(tickets) = signed.votes.iter().map(ticket).collect() else { continue };
-            signed.votes.iter().for_each(|(id, _)| self.call(*id, None));
-            self.quay.unsynced.push((tickets, signed));
+            let mut tickets = Vec::new();
+            for (id, vote) in &signed.votes {
+                let Some(resident) = self.residents.get_mut(id) else { break };
+                let Some((ticket, due)) = resident.partition.sync_vote(vote, &mut self.tools)? else { break };
+                tickets.push(ticket);
+                errands.turns.remove(id);
+                self.schedule(*id, due);
+                self.stir(*id, now);
+            }
+            if tickets.len() == signed.votes.len() {
+                self.quay.unsynced.push((tickets, signed));
+            }
         }
+        errands.turns.into_iter().for_each(|id| self.call(id, None));
+        Ok(())
     }
 
-    /// Sends the signatures whose votes are all synced. A log is written only in a visit, after the replica's outputs.
-    pub(super) fn release_signed(&mut self) -> Result<()> {
+    pub(super) fn write_journal(&mut self) -> Result<()> {
+        self.tools.journal.iter_mut().try_for_each(SharedLog::write)?;
+        self.release_signed()
+    }
+
+    /// Sends the signatures whose votes are all synced.
+    fn release_signed(&mut self) -> Result<()> {
         let is_synced = |(tickets, signed): &mut (Vec<Ticket>, Signed)| {
             signed.votes.iter().zip(tickets).all(|((id, _), ticket)| self.residents[id].partition.is_synced(*ticket))
         };

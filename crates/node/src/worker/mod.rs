@@ -159,11 +159,15 @@ impl<H: Hook> Worker<H> {
         let Next::Visit(due) = resident.partition.visit(&mut self.tools, &mut resident.events)? else {
             return Ok(false);
         };
-        if due != resident.due {
+        self.schedule(id, due);
+        Ok(true)
+    }
+
+    fn schedule(&mut self, id: PartitionId, due: Option<Instant>) {
+        if let Some(resident) = self.residents.get_mut(&id).filter(|resident| resident.due != due) {
             std::mem::replace(&mut resident.due, due).inspect(|&old| _ = self.agenda.remove(&(old, id)));
             self.agenda.extend(due.map(|due| (due, id)));
         }
-        Ok(true)
     }
 
     /// One round of a worker that has just this partition. Returns whether that goes on.
