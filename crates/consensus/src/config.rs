@@ -3,11 +3,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chimera_types::{
-    BEAT, HandoverStore, Hash, Height, Identity, Lineages, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId,
-    Secret, Step,
+    HandoverStore, Hash, Height, Identity, Lineages, MemoryHandovers, Network, PIECE_BYTES_MAX, PartitionId, Secret,
+    Step,
 };
 
 use crate::Permit;
+use crate::durations::BEAT;
 use crate::placement::on_one_host;
 
 /// The usual, and the greatest, [`Timing::window`].
@@ -119,7 +120,7 @@ impl Timing {
         let read_interval = block_interval.unwrap_or(by_size(SHARED_INTERVAL_PER_VALIDATOR));
         let block_interval = block_interval.unwrap_or(usual);
         let timeout = least.timeout.max(block_interval * BLOCKS_PER_TIMEOUT_MIN);
-        Timing { block_interval, read_interval, timeout, on_one_host: shared, beat: BEAT, ..least }
+        Timing { block_interval, read_interval, timeout, on_one_host: shared, beat: Some(BEAT), ..least }
     }
 }
 

@@ -16,7 +16,8 @@ pub const IDLE_STEP: Duration = ms(250);
 
 // Convoys.
 
-/// A captain's beat doubles up to this while its voters are short of CPU.
+/// The least time between a captain's convoys. It doubles up to the second while voters are short of CPU.
+pub const BEAT: Duration = ms(12);
 pub const BEAT_MAX: Duration = ms(200);
 /// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator: at
 /// first, and at most.

@@ -94,6 +94,7 @@ pub mod witnesses;
 
 pub use config::*;
 pub use credentials::Permit;
+pub use durations::BEAT;
 pub use herald::{Herald, Tidings};
 pub use lookout::{Errands, Lookout, Pulse};
 pub use mempool::Refusal;

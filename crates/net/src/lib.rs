@@ -35,4 +35,4 @@ pub use listener::Listener;
 pub use outbox::Lane;
 pub use poller::Waker;
 pub use transport::{Settings, Transport, VERSION};
-pub use trunk::{COMMON_TRUNKS, Trunk, tag, untag};
+pub use trunk::{Trunk, tag, untag};

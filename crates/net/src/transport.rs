@@ -79,7 +79,7 @@ impl Transport {
     /// An endpoint for somebody who deals with just one partition. It adds and removes any tags itself.
     pub fn endpoint_for(&self, network: &Network, partition: PartitionId) -> io::Result<Endpoint> {
         let trunk = Trunk::of(network, partition);
-        Endpoint::new(self.0.clone(), trunk, matches!(trunk, Trunk::Common(_)).then_some(partition))
+        Endpoint::new(self.0.clone(), trunk, (trunk == Trunk::Common).then_some(partition))
     }
 
     /// Accepts connections until the result is dropped, and datagrams on the UDP port of the same number. When one names a trunk that has no endpoint, `dormant`

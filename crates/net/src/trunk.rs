@@ -1,7 +1,7 @@
 //! Which links carry which partition's frames. Two processes agree on that without asking each other.
 //!
-//! A *trunk* is a set of links, one to each peer. A base chain has its own, and every other partition uses one of a few
-//! common ones, by its id alone. A frame there begins with a *tag*, which is that id without its zeros:
+//! A *trunk* is a set of links, one to each peer. A base chain has its own, and all other partitions share the *common*
+//! one. A frame there begins with a *tag*, which is that id without its zeros:
 //!
 //! ```text
 //! tag   the number's length in bytes u4, the count of ledgers u4 | ledgers | the number or serial, little-endian
@@ -13,8 +13,6 @@
 use bytes::Bytes;
 use chimera_types::{Network, PartitionId};
 
-/// It is a part of the protocol, and doesn't depend on a machine's cores.
-pub const COMMON_TRUNKS: u8 = 4;
 const TAG_BYTES_MAX: usize = 16;
 pub(crate) const TRUNK_BYTES: usize = 1 + TAG_BYTES_MAX;
 
@@ -22,7 +20,7 @@ pub(crate) const TRUNK_BYTES: usize = 1 + TAG_BYTES_MAX;
 pub enum Trunk {
     /// A base chain's, or a busy partition's between two processes that both find it busy. Frames have no tag.
     Own(PartitionId),
-    Common(u8),
+    Common,
     /// For what concerns no one partition.
     Process,
     /// For the questions of linearizable reads, each of which names many partitions.
@@ -34,16 +32,14 @@ impl Trunk {
     pub fn of(network: &Network, partition: PartitionId) -> Trunk {
         match !partition.is_opened() && network.knows(partition) && network.ledgers_of(partition).len() == 1 {
             true => Trunk::Own(partition),
-            // One engine attends them all.
-            false if chimera_types::BEAT.is_some() => Trunk::Common(0),
-            false => Trunk::Common((partition.spread() % u64::from(COMMON_TRUNKS)) as u8),
+            false => Trunk::Common,
         }
     }
 
     pub(crate) fn encode(self) -> [u8; TRUNK_BYTES] {
         let start = match self {
             Trunk::Own(partition) => [&[0], &tag(partition, &[])[..]].concat(),
-            Trunk::Common(number) => vec![1, number],
+            Trunk::Common => vec![1],
             Trunk::Process => vec![2],
             Trunk::Reads => vec![3],
         };
@@ -53,7 +49,7 @@ impl Trunk {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Trunk> {
         match *bytes {
             [0, ..] => Some(Trunk::Own(read_tag(&bytes[1..])?.0)),
-            [1, number @ 0..COMMON_TRUNKS, ..] => Some(Trunk::Common(number)),
+            [1, ..] => Some(Trunk::Common),
             [2, ..] => Some(Trunk::Process),
             [3, ..] => Some(Trunk::Reads),
             _ => None,

@@ -231,12 +231,10 @@ impl DataDir {
             Some(partition) => self.store(partition).map(drop),
             None => self.is_owner_of(&self.path.join(folder)).map(drop),
         };
-        let are_whole = journals::redo(&self.path, may_wait, check)?.is_empty();
+        let are_whole = !journals::redo(&self.path, may_wait, check)?;
         if !are_whole {
             tracing::warn!("a journal or its end is lost, so its partitions' logs may lack votes. Check the disk");
-            // The process that was killed may have shared them out among its workers in another way.
-            let has_journal =
-                |partition: &PartitionId| matches!(Trunk::of(&self.network(), *partition), Trunk::Common(_));
+            let has_journal = |partition: &PartitionId| Trunk::of(&self.network(), *partition) == Trunk::Common;
             self.mark_lost_where(may_wait, has_journal)?;
         }
         journals::remove(&self.path).map(|()| are_whole)

@@ -1,6 +1,6 @@
-//! The common workers' journals, in `DATA_DIR/N.journal`. Each makes the writes of many logs durable with one sync.
+//! The common worker's journal, in `DATA_DIR/0.journal`. It makes the writes of many logs durable with one sync.
 //!
-//! They exist only while the process runs, and after it was killed. The empty file `N.journaling` says for that long that
+//! It exists only while the process runs, and after it was killed. The empty file `0.journaling` says for that long that
 //! logs rely on the journal, so that its loss can't pass for a clean stop.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chimera_net::{COMMON_TRUNKS, Trunk, Waker};
+use chimera_net::Waker;
 use chimera_store::{Job, Journal, OsDirectory, Redo, Store};
 
 use crate::arrears;
@@ -19,6 +19,8 @@ use crate::mailbox::Bell;
 use crate::shutdown::may_pass;
 use crate::writes::Writes;
 
+/// A process of format 5 or older that was killed has left so many.
+const JOURNALS_MAX: u8 = 4;
 const SUFFIX: &str = ".journal";
 /// A journal leaves by this name, since half of one would look damaged.
 const SPENT: &str = ".spent-journal";
@@ -40,11 +42,11 @@ pub(crate) struct SharedLog {
 }
 
 impl SharedLog {
-    pub fn begin(data_dir: &Path, number: u8, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
-        let folder = OsDirectory::in_locked(&path_of(data_dir, number))?;
+    pub fn begin(data_dir: &Path, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
+        let folder = OsDirectory::in_locked(&path_of(data_dir, 0))?;
         let mut journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
         journal.take_job().map(Job::run).transpose()?;
-        files::write_file(&mark_of(data_dir, number), b"", PRIVATE, Existing::Replace)?;
+        files::write_file(&mark_of(data_dir, 0), b"", PRIVATE, Existing::Replace)?;
         Ok(SharedLog { journal, writes, worker, waiting: Vec::new(), streak: Default::default() })
     }
 
@@ -94,17 +96,17 @@ pub(crate) fn journals_in(data_dir: &Path) -> Result<Vec<PathBuf>> {
     Ok(names.map(|name| data_dir.join(name)).collect())
 }
 
-/// Completes the logs of a process that was killed. Returns the workers whose partitions may lack votes without showing it.
+/// Completes the logs of a process that was killed. Returns whether shared partitions may lack votes without showing it.
 ///
 /// `check` must refuse a folder that is somebody else's, or the journal would be spent on that one. If a folder `may_wait`
 /// and can't be used for now, the journal goes to its [`arrears`].
-pub(crate) fn redo(data_dir: &Path, may_wait: bool, check: impl Fn(&str) -> Result<()>) -> Result<Vec<Trunk>> {
-    let (mut in_doubt, folders) = (Vec::new(), names_in(data_dir)?);
-    for number in 0..COMMON_TRUNKS {
+pub(crate) fn redo(data_dir: &Path, may_wait: bool, check: impl Fn(&str) -> Result<()>) -> Result<bool> {
+    let (mut in_doubt, folders) = (false, names_in(data_dir)?);
+    for number in 0..JOURNALS_MAX {
         let path = path_of(data_dir, number);
         let journal = files::exists(&path)?.then(|| Store::open_read_only(&path)).transpose()?;
         let Some(journal) = journal.filter(|journal| !journal.is_new()) else {
-            in_doubt.extend(files::exists(&mark_of(data_dir, number))?.then_some(Trunk::Common(number)));
+            in_doubt |= files::exists(&mark_of(data_dir, number))?;
             continue;
         };
         let redo = Redo::read(journal)?;
@@ -122,7 +124,7 @@ pub(crate) fn redo(data_dir: &Path, may_wait: bool, check: impl Fn(&str) -> Resu
             let apply = || redo.apply(name, Arc::new(OsDirectory::in_locked(&data_dir.join(name))?));
             apply().or_else(|cause| put_off(name, cause.into()))?;
         }
-        in_doubt.extend(redo.may_lack_any.then_some(Trunk::Common(number)));
+        in_doubt |= redo.may_lack_any;
     }
     Ok(in_doubt)
 }
@@ -144,6 +146,6 @@ pub(crate) fn read_store(store: &Path, scratch: &Path) -> Result<Store> {
 
 /// For when the logs have all that the journals do.
 pub(crate) fn remove(data_dir: &Path) -> Result<()> {
-    (0..COMMON_TRUNKS).try_for_each(|number| files::remove(&mark_of(data_dir, number)))?;
+    (0..JOURNALS_MAX).try_for_each(|number| files::remove(&mark_of(data_dir, number)))?;
     journals_in(data_dir)?.iter().try_for_each(|path| files::remove_whole(path, &data_dir.join(SPENT)))
 }

@@ -47,7 +47,7 @@ pub(crate) struct Launcher<H: Hook> {
     pub memory: chimera_inventory::MemoryBudget,
     pub decisions: chimera_inventory::Decisions,
     /// Those of the common workers, by their trunks' numbers.
-    pub porches: Vec<Porch<H>>,
+    pub porch: Porch<H>,
     pub workers: Mutex<Vec<JoinHandle<()>>>,
     /// The partitions that are being opened, running or being closed.
     pub started: Mutex<BTreeMap<PartitionId, Arc<Mailbox<H::Request>>>>,
@@ -299,8 +299,7 @@ impl<H: Hook> Launcher<H> {
 
     /// `None` for a base chain.
     pub fn porch(&self, partition: PartitionId) -> Option<&Porch<H>> {
-        let Trunk::Common(number) = Trunk::of(&self.shared.network(), partition) else { return None };
-        self.porches.get(usize::from(number))
+        (Trunk::of(&self.shared.network(), partition) == Trunk::Common).then_some(&self.porch)
     }
 
     /// Makes the links that a partition will need, before it starts.
@@ -355,7 +354,7 @@ impl<H: Hook> Launcher<H> {
             let Some(worker) = lock(&self.workers).pop() else { break };
             let _ = worker.join();
         }
-        for Arrival::Running(partition) | Arrival::Stopped(partition) in self.porches.iter().flat_map(Porch::take) {
+        for Arrival::Running(partition) | Arrival::Stopped(partition) in self.porch.take() {
             self.retire(partition);
         }
         self.pools.wait();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use chimera_consensus::Permit;
-use chimera_net::{COMMON_TRUNKS, Listener, Settings, Transport, Trunk};
+use chimera_net::{Listener, Settings, Transport, Trunk};
 use chimera_ops::Author;
 use chimera_types::{Card, Identity, LedgerId, Network, PartitionId, Secret};
 
@@ -178,8 +178,7 @@ impl<R: Send + 'static> Node<R> {
             doors,
             handovers,
         });
-        let endpoints = (0..COMMON_TRUNKS).map(|number| transport.endpoint(Trunk::Common(number)));
-        let endpoints: Vec<_> = endpoints.collect::<Result<_, _>>()?;
+        let endpoint = transport.endpoint(Trunk::Common)?;
         let lookouts_endpoint = transport.endpoint(Trunk::Process)?;
         let launcher = Arc::new(Launcher {
             shared: shared.clone(),
@@ -195,7 +194,7 @@ impl<R: Send + 'static> Node<R> {
             lookout: SharedLookout::new(&lookouts_endpoint)?,
             pools,
             harbor: crate::worker::Harbor::new(),
-            porches: endpoints.iter().map(Porch::new).collect(),
+            porch: Porch::new(&endpoint),
             workers: Default::default(),
             memory: Default::default(),
             decisions: Default::default(),
@@ -227,7 +226,7 @@ impl<R: Send + 'static> Node<R> {
         if age != Age::Current {
             launcher.begin_upgrade()?;
         }
-        (0..).zip(endpoints).try_for_each(|(number, endpoint)| worker::start_common(&launcher, number, endpoint))?;
+        worker::start_common(&launcher, endpoint)?;
         let watching = launcher.clone();
         launcher.spawn("lookout".into(), move || lookout::run(&watching, lookouts_endpoint))?;
         let answering = launcher.clone();

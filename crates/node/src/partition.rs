@@ -180,7 +180,7 @@ impl<H: Hook> Partition<H> {
         mailbox: Arc<Mailbox<H::Request>>,
     ) -> Result<Partition<H>> {
         let shared = &launcher.shared;
-        let started = if chimera_types::BEAT.is_some() { launcher.harbor.started } else { Instant::now() };
+        let started = launcher.harbor.started;
         let opened_at = started.elapsed();
         launcher.data.claim_handovers(id)?;
         let (path, served) = (launcher.data.handovers_path(id), shared.duties().served.iter().copied().collect());

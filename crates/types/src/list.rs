@@ -18,9 +18,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Kind, PartitionId, Statement, byte_string};
 
-/// The least time between a captain's convoys, with which shared partitions share their signatures, syncs and messages.
-pub const BEAT: Option<std::time::Duration> = Some(std::time::Duration::from_millis(12));
-
 pub const PATH_HASHES_MAX: usize = 12;
 pub const LIST_LEAVES_MAX: usize = 1 << PATH_HASHES_MAX;
 

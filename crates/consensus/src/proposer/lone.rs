@@ -1,4 +1,4 @@
-//! Blocks that need no heartbeats.
+//! Blocks that need no heartbeats, where no convoy engine runs. Every node has one, so only tests still make them.
 //!
 //! A process may be in hundreds of opened partitions that have a block every second or two. Heartbeats, and the statuses and
 //! probes of the replicas that they keep awake, would cost more than those blocks. So a *lone* block leaves its leader as

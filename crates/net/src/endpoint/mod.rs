@@ -261,8 +261,7 @@ impl Endpoint {
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.len() as u64;
         let frame = self.only.map(|partition| tag(partition, &frame)).unwrap_or(frame);
-        let sender =
-            trunk::read_tag(&frame).filter(|_| matches!(self.trunk, Trunk::Common(_))).map(|(sender, _)| sender);
+        let sender = trunk::read_tag(&frame).filter(|_| self.trunk == Trunk::Common).map(|(sender, _)| sender);
         let peer = self.peer(to);
         if peer.known
             && peer.is_clogged()

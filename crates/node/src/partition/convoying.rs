@@ -18,9 +18,9 @@ impl<H: Hook> Partition<H> {
     pub(super) fn tell_engine(&mut self, replica: &mut Replica, tools: &mut Tools) {
         if let Some(convoys) = &mut tools.convoys {
             convoys.attend(replica, self.now());
-        } else if let Some((ledger, term)) = replica.base_term().filter(|_| chimera_types::BEAT.is_some()) {
+        } else if let Some((ledger, term)) = replica.base_term() {
             replica.keep_beat(*self.launcher.harbor.beat.lock());
-            self.launcher.harbor.post_term(ledger, term, &self.launcher.porches[0]);
+            self.launcher.harbor.post_term(ledger, term, &self.launcher.porch);
             self.launcher.harbor.take_conduct(self.id).into_iter().for_each(|it| replica.on_conduct(it, self.now()));
         } else {
             replica.review_loan(self.now());

@@ -1,4 +1,4 @@
-//! A common worker: it sorts its trunk's frames by partition, and sends away the partitions that get busy.
+//! The common worker: it sorts its trunk's frames by partition, and sends away the partitions that get busy.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -92,7 +92,6 @@ struct Parked {
 
 struct Common<H: Hook> {
     worker: Worker<H>,
-    number: u8,
     /// The trunk's partitions that have workers of their own.
     away: BTreeMap<PartitionId, Arc<Mailbox<H::Request>>>,
     parked: VecDeque<Parked>,
@@ -103,14 +102,12 @@ struct Common<H: Hook> {
     usage: Usage,
 }
 
-pub(crate) fn start_common<H: Hook>(launcher: &Arc<Launcher<H>>, number: u8, endpoint: Endpoint) -> Result<()> {
-    let (desk, contacts) = (&launcher.porches[usize::from(number)].desk, launcher.contacts.subscribe(endpoint.waker()));
+pub(crate) fn start_common<H: Hook>(launcher: &Arc<Launcher<H>>, endpoint: Endpoint) -> Result<()> {
+    let (desk, contacts) = (&launcher.porch.desk, launcher.contacts.subscribe(endpoint.waker()));
     let links = Links::common(endpoint, contacts, desk.clone());
-    let worker = Worker::new(launcher.clone(), Trunk::Common(number), desk.calls.clone(), links)?;
+    let worker = Worker::new(launcher.clone(), Trunk::Common, desk.calls.clone(), links)?;
     let (away, parked, allowances, sought, usage) = Default::default();
-    launcher.spawn(format!("worker {number}"), move || {
-        Common { worker, number, away, parked, allowances, sought, usage }.run()
-    })
+    launcher.spawn("worker".into(), move || Common { worker, away, parked, allowances, sought, usage }.run())
 }
 
 impl<H: Hook> Common<H> {
@@ -146,8 +143,7 @@ impl<H: Hook> Common<H> {
 
     fn clear_porch(&mut self) -> Result<()> {
         let launcher = self.worker.launcher.clone();
-        let porch = &launcher.porches[usize::from(self.number)];
-        for arrival in porch.take() {
+        for arrival in launcher.porch.take() {
             match arrival {
                 Arrival::Running(partition) => self.take_in(partition)?,
                 Arrival::Stopped(partition) => self.retire(partition),
@@ -163,7 +159,7 @@ impl<H: Hook> Common<H> {
         if tools.journal.is_none() && launcher.validates() {
             let (folder, zeros_ahead) = (launcher.data.path(), !launcher.timing(id).on_one_host);
             let writes = launcher.new_writes();
-            tools.journal = Some(SharedLog::begin(folder, self.number, zeros_ahead, writes, calls.waker.clone())?);
+            tools.journal = Some(SharedLog::begin(folder, zeros_ahead, writes, calls.waker.clone())?);
         }
         self.away.remove(&id);
         // A start brings thousands at once.

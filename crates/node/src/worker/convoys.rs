@@ -1,4 +1,4 @@
-//! Drives the convoy engine, on the one common worker that then has every shared partition.
+//! Drives the convoy engine, on the common worker.
 //!
 //! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
 
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use chimera_consensus::BEAT;
 use chimera_consensus::convoy::{Conduct, Convoys, Fleet, Signal, Signed, Slice};
 use chimera_inventory::Inventory;
 use chimera_store::{Store, Ticket};
@@ -79,8 +80,8 @@ impl<H: Hook> Fleet for Residents<'_, H> {
     }
 }
 
-pub(super) fn engine(launcher: &Launcher<impl Hook>, beat: Duration) -> Result<Convoys> {
-    let beat = launcher.config.block_interval_ms.map_or(beat, Duration::from_millis);
+pub(super) fn engine(launcher: &Launcher<impl Hook>) -> Result<Convoys> {
+    let beat = launcher.config.block_interval_ms.map_or(BEAT, Duration::from_millis);
     Ok(Convoys::new(launcher.shared.network(), launcher.secret.clone(), Hash(random()?), beat))
 }
 

@@ -1,7 +1,7 @@
 //! A *worker* is a thread with one trunk's links, which visits each of its partitions whenever that has something to do.
 //!
-//! Each base chain has a worker of its own, so no partner can hold it up. Every other partition lives on the *common* worker
-//! of its trunk, where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy and its
+//! Each base chain has a worker of its own, so no partner can hold it up. Every other partition lives on the *common* worker,
+//! where it costs nothing while it is idle, and moves to a worker of its own for as long as it is busy and its
 //! ballot isn't lent.
 
 mod absent;
@@ -45,9 +45,9 @@ const CALM_CPU_MAX: Duration = Duration::from_millis(400);
 pub(crate) struct Tools {
     pub links: Links,
     pub rate_limiter: RateLimiter,
-    /// Only a validator's common workers have one.
+    /// Only a validator's common worker has one.
     pub journal: Option<SharedLog>,
-    /// With convoys, the worker of all shared partitions has this.
+    /// Only the common worker has one.
     pub convoys: Option<Convoys>,
 }
 
@@ -79,8 +79,7 @@ struct Worker<H: Hook> {
 impl<H: Hook> Worker<H> {
     fn new(launcher: Arc<Launcher<H>>, trunk: Trunk, calls: Arc<Calls>, links: Links) -> Result<Worker<H>> {
         launcher.shared.shutdown.wake_at_end(trunk, Some(calls.waker.clone()));
-        let beat = chimera_types::BEAT.filter(|_| trunk == Trunk::Common(0));
-        let convoys = beat.map(|beat| convoys::engine(&launcher, beat)).transpose()?;
+        let convoys = (trunk == Trunk::Common).then(|| convoys::engine(&launcher)).transpose()?;
         let tools = Tools { links, rate_limiter: RateLimiter::new(), journal: None, convoys };
         let (residents, agenda, ready) = Default::default();
         Ok(Worker {

@@ -1,0 +1,75 @@
+# Filling convoys
+
+## Problem
+
+The first [engine](convoy-engine.md) saved a quarter of the CPU, and twelve ledgers still collapsed at 200 bundles a second. Its page guessed at empty convoys. A profile of all
+validators and gateways at 150 a second, with call graphs, showed that this was about a third of it:
+
+| Cores, of 21 | For |
+|--:|---|
+| 3.5 | Visits to shared partitions, at validators: 650 µs for each voter's block, of which ticks were 230 |
+| 3.3 | BLS on the common worker |
+| 1.2 | Executing and voting on convoys' blocks |
+| 2.1 | The engine's signals and their sockets |
+| 4.5 | Base chains, and all logs' threads |
+| 4.5 | Five gateways, of which BLS was 2.3 |
+
+Counters that were put in for the purpose then told why each turn and each pairing came about. That found more than the profile did.
+
+## What each change gained
+
+These are single runs of 12x40 with the `quick` profile, on a machine that compilers kept full, so they give counts and no waits. The runs' rates differ, so counts are for each voter's block, or for each bundle.
+
+| Change | Counted | Before | After |
+|---|---|--:|--:|
+| The beat follows the load | BLS signatures for each bundle | 55 | 37 |
+| A verdict settles only what a list of tips has covered, and carries no proof | Parts that voters verified for it, a second | 1,962 | 0 |
+| A repeated entry makes no block | Empty blocks, of all in convoys | 30% | 7% |
+| A carried import sleeps until its turn, and a captain or a follower takes no busy steps | Turns by the replica's timer, for each voter's block | 2.3 | 0.9 |
+| The gateway's flags are refreshed in the turn that makes a replica dormant, and look at a lazy write once | Turns by the API's timer, for each voter's block | 2.3 | 0.06 |
+| With that, an executed block gets no turn while no client waits | Turns for news, for each voter's block | 0.3 | 0 |
+| A first offence is forgiven after 2 s, and first blocks blame nobody | Leaves in lanes for late ledgers | 22% | 0 |
+| Base chains keep the beat | Their blocks for each bundle | 0.79 | 0.6 |
+| No status is built for nobody | Cores | 0.2 | 0 |
+
+Together they took a bundle from 145 ms of CPU at 150 a second to 84 at 200, and 72 at 270.
+
+- **The verdict was the surprise.** A captain settled a block as soon as it had verified the list of tips itself. Its next convoy overtook that list's sums on the way to far voters, who then
+  verified the same decision twice, once for each partition. That was 60% of the common worker's pairings.
+- **Lanes fed the collapse.** One stall made several ledgers late for a minute, each set of late ledgers got its own convoy, and each convoy costs a signature from every voter.
+- **Listing again did too.** With a patience of one round trip and 100 ms, 300 a second took 26 to 31 cores on a quiet machine, and its popular bundles had a median of 620 to 1,200 ms. The patience now grows with the beat.
+- **Forgiving an aggregator after 2 s was wrong** for one that votes and passes nothing on: each return cost a wait of up to 880 ms. That offence has the full minute.
+
+## The beat
+
+| Signal | Against |
+|---|---|
+| The worker's own CPU time | It sees neither other machines nor a shortage of cores. |
+| How late the last four quorums all were, as a term's leader has it | Queues for cores are short and vary much, so the least of four is usually nothing. |
+| A beat that the convoy's head names, for all who see it | A partner's captain could slow every base chain. |
+| **The mean lateness of the anchor's own first quorum** | It includes the time to execute a convoy, which grows with the beat. The baseline absorbs up to 20 ms of that. |
+
+The beat is the first doubling that is three times that lateness. The first version stopped at 96 ms, and one more doubling lets an overloaded network go on committing.
+
+A base chain has too few polkas for a measure of its own, so it takes that of its process. It is a least gap and no grid, since a lone pull then leaves at once, and for Poisson arrivals of 8 a second the two differ by only a sixth in blocks.
+A leader that is no captain has no measure, and keeps the shortest beat.
+
+## Very busy partitions
+
+With one worker for all shared partitions, `tessera`'s two busy ones would share a thread, and have no standbys and no throttle.
+
+| Option | Against |
+|---|---|
+| Never lend a listed partition | An opened one gets as busy, and most tests would never meet a convoy. |
+| The captain hands its tip to the term's leader | It saves a round trip, but is a second way to begin a lead, in which two proposers overlap in one ballot. |
+| **Voters ask for a new term** | It costs one election, about 530 ms for the bookings that meet it. |
+
+Voters go by the blocks' own times and work, so all ask at the same block. The first version kept other partitions waiting for 532 ms, since the new term spoiled the lists that were on their way. Such a partition now travels alone from half of the threshold.
+
+**Returning was missing altogether.** A leader lent only once it had been idle, and a popular partition never is. So each election would have left one more partition at the old price, until the next overload
+caused more elections. A calm leader now makes the pause itself.
+
+## What is deleted, and what stays
+
+The pause for crowding and the four hashed workers are gone. Lone blocks (`proposer/lone.rs`) are no longer made by any node, only by scenarios and seeds that have no engine. Deleting them made
+`a_first_bundle_waits_at_the_leader_and_follows_its_accounts_admission` take 361 ms for 220, so that scenario must first be given an engine. The common delay stays, since it sets the margins of replicas that are awake too briefly to measure their own. So does the lobby, until an opening takes one block.
