@@ -54,3 +54,9 @@ The experiment of 0.5.0 gave the first plan a gateway's disk. That plan then dec
 A late plan used to pass over such a side, since its opening is of an earlier epoch, whose keys may have leaked. It now takes the side in if a validator says that it runs it, and the present validators are a quorum of the set that opened it. It keeps the partner's blocks whole, and the side catches up with the epochs through its channel.
 
 That leaves the side that opens anew before the late plan is made. It has two openings, and a partition's id has no room for a second. A plan could withdraw the ledger's consent to a partner that it gives up, so that nothing opens until the operator allows it again. That would also close the partitions that it knows, so it wasn't built.
+
+## Changes of suppliers
+
+Late evidence of a finish released the old legs of a change that had been repeated since, and refused. The traveler then had neither. Each step of a change now counts as a use of the old booking.
+
+The first run of `record/changes` with a recovery found that feeds lacked the steps of every restored change whose old booking had ended since. A list restores a booking with its end before the keys that refer to it, and an intent was opened only on a booking that stood. It is now opened on one that has ended too, as it stays open there on a live chain.

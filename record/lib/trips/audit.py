@@ -44,7 +44,7 @@ def audit(load: Load) -> list[str]:
         time.sleep(2)
     breaches += [f"no gateway has finished {key}" for key in unfinished]
     for key, (op, by) in list(load.writes.items()):
-        if key not in load.outcomes or (op["op"] == "book" and "replaces" in op):
+        if by not in load.recovered and (key not in load.outcomes or (op["op"] == "book" and "replaces" in op)):
             first, again = load.outcomes.get(key), load.settle(op, by)
             if first and result(first) != result(again):
                 breaches.append(f"{key} was answered {result(first)}, and is {result(again)}")

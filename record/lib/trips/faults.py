@@ -45,5 +45,4 @@ class Faults:
         restore_steps.put_on_sale(operator, plan)
         for shop in self.shops:
             shop.start().ready()
-        # A recovery restores no operator's keys, so a repeat would act again.
-        load.writes = {key: own for key, own in load.writes.items() if own[1] != "hotel"}
+        load.recovered.add("hotel")

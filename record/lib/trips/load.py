@@ -49,6 +49,8 @@ class Load:
         self.outcomes: dict[str, Json] = {}
         # The partition and key of the latest trips, for suppliers to pick from.
         self.trips: list[tuple[str, str]] = []
+        # A recovery restores no keys of these ledgers' operators, so a repeat would act again.
+        self.recovered: set[str] = set()
         self.stopping = Event()
 
     def send(self, op: Json, by: str = ACCOUNT, wait_ms: int = 2000) -> Json:

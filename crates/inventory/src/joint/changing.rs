@@ -133,10 +133,17 @@ impl Market<'_> {
     pub(super) fn restore_step_of_change(&mut self, name: &Name, key: &Key, answer: &Answer) {
         let finish = |is_booked| FinishBody { booking: name.key.clone(), is_booked };
         match answer.verdict.effect {
-            Some(Effect::Intended) if let Ok(booking) = Live::find(&self.book.records, name.clone(), Ordinal::MAX) => {
-                let is_free = booking.hold_until.0 == 0 && booking.intent.is_none() && self.partner(&booking).is_none();
-                (is_free && self.finish_of(name.account, key).is_none())
-                    .then(|| self.open_intent(&booking, key, answer));
+            Some(Effect::Intended) => {
+                // Its story has come first, with any later end. An intent outlasts that.
+                let records = &self.book.records;
+                let standing = Live::find(records, name.clone(), Ordinal::MAX).ok();
+                let is_free = standing.as_ref().is_none_or(|booking| self.partner(booking).is_none())
+                    && records.find(name, Ordinal::MAX).open_intent().is_none()
+                    && self.finish_of(name.account, key).is_none();
+                let booking = standing.or_else(|| Some(Live::before_end(records, name.clone())?.0));
+                if let Some(booking) = booking.filter(|booking| is_free && booking.hold_until.0 == 0) {
+                    self.open_intent(&booking, key, answer);
+                }
             }
             Some(Effect::Changed) if let Some(intent) = self.intent_to_finish(name.account, (key, &finish(true))) => {
                 self.record(name, Event::Finished(&intent, IntentState::Confirmed));

@@ -109,11 +109,18 @@ impl Live {
         Ok(Live { ordinal, name, hold_until, answer, link, links, intent, intents, released })
     }
 
-    /// An expired hold as it last stood, and the record of its expiry.
-    pub fn before_expiry(records: &Records, name: Name) -> Option<(Live, Ordinal)> {
+    /// A booking that has ended, as it last stood, with the record and the kind of its end.
+    pub fn before_end(records: &Records, name: Name) -> Option<(Live, Ordinal, BookingState)> {
         let found = records.find(&name, Ordinal::MAX);
-        let ((.., BookingState::Expired), (expiry, ..)) = (found.booking(records)?, found.status?) else { return None };
-        Some((Live::find(records, name, expiry).ok()?, expiry))
+        let ((.., state), (end, ..)) = (found.booking(records)?, found.status?);
+        let has_ended = !matches!(state, BookingState::Booked | BookingState::Held);
+        Some((Live::find(records, name, end).ok().filter(|_| has_ended)?, end, state))
+    }
+
+    /// The same for a hold that has expired.
+    pub fn before_expiry(records: &Records, name: Name) -> Option<(Live, Ordinal)> {
+        let (hold, expiry, state) = Live::before_end(records, name)?;
+        (state == BookingState::Expired).then_some((hold, expiry))
     }
 
     pub fn at(records: &Records, ordinal: Ordinal, end: Ordinal) -> Option<Live> {

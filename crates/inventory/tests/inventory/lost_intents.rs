@@ -71,6 +71,25 @@ fn a_finished_change_stays_so_whichever_evidence_shows_it() {
 }
 
 #[test]
+fn the_feed_shows_a_change_again_although_its_booking_has_ended_since() {
+    for (keeps_trip, is_finished) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut disaster, request) = (disaster(keeps_trip), swap("b", "a"));
+        intend(&mut disaster.lost, &request);
+        is_finished.then(|| finish(&mut disaster.lost, &request, true));
+        disaster.lose(amend("cancel", "undo", "a"));
+        let disk = disaster.gateway(account(), |_| ());
+        disaster.recover(&disk);
+        assert_eq!(finish(&mut disaster.kept, &request, true).effect, Some(Effect::Changed));
+        let shown = intents(&mut disaster.kept, Audience::Account(ACCOUNT));
+        assert_eq!(shown, [IntentState::Open, IntentState::Confirmed], "{keeps_trip} {is_finished}");
+        assert_eq!(
+            (disaster.kept.main().state("a"), booked(&mut disaster.kept)),
+            (Cancelled, ["", ""].map(String::from))
+        );
+    }
+}
+
+#[test]
 fn late_evidence_releases_no_legs_of_a_change_that_has_failed_since() {
     let (mut disaster, request) = (disaster(true), swap("b", "a"));
     intend(&mut disaster.lost, &request);
