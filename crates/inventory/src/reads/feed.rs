@@ -194,7 +194,9 @@ impl Inventory {
     fn change(&self, ordinal: Ordinal, head: &Head, account: &str, audience: Audience) -> Option<Change> {
         let (records, sees) = (&self.book.state.records, |ledger| audience.sees(ledger));
         let intent = intent_of(records, ordinal, head);
-        if intent.is_some() && !matches!(audience, Audience::Account(_)) {
+        // A mirror that lacked the account's key for a while can have a finish without its intent.
+        let is_shown = intent.is_some() && matches!(audience, Audience::Account(_));
+        if matches!(head.role, Role::Intent(_) | Role::Finish(..)) && !is_shown {
             return None;
         }
         let name = |ledger| self.network.ledger(ledger).name.clone();
