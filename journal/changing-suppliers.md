@@ -44,3 +44,15 @@ The intent seals where the change is decided with the account's `traveler_key`, 
 | No room, both legs or neither | 0 | 0 |
 
 Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile.
+
+These are milliseconds through each interface, by the rows of `benchmarks/features calls`: medians of nine, on `small` without delays, with a debug build on a busy machine.
+
+| | HTTP | Command | Rust | Python | TypeScript |
+|---|--:|--:|--:|--:|--:|
+| Book a seat and 3 nights | 15 | 29 | 15 | 19 | 17 |
+| Add a night | 15 | 31 | 17 | 17 | 18 |
+| Swap the seat for a flight | 37 | 50 | 37 | 37 | 41 |
+
+## Where it met pruning
+
+The simulator showed two things after its week had passed. A give-up by digest names no pools, so its key is kept for only a week, and the decision's limit then refuses a repeat. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.

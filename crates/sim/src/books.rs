@@ -12,7 +12,7 @@ use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
 use crate::amending::{as_replacement, owner_of};
 use crate::chains::Known;
-use crate::changing::{Intent, is_same_outcome};
+use crate::changing::{Intent, has_half_a_digest, is_same_outcome};
 use crate::rules::Deed;
 use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
@@ -398,6 +398,8 @@ impl World {
             pools.iter().all(|name| self.rules.retired_ms(ledger, pool_named(name)).is_some_and(old))
         };
         match self.clients.operation(key) {
+            // A give-up by digest names no pools.
+            Some(Operation::Book(_)) if has_half_a_digest(&leaves[0]) => true,
             Some(Operation::Book(book)) => {
                 book.legs.iter().all(|leg| past(&leg.ledger, &leg.pools))
                     && units_of(&leaves[0], 0).iter().all(|unit| self.rules.retired_ms(unit.0, unit.1).is_some_and(old))

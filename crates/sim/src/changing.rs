@@ -66,6 +66,10 @@ impl Change {
         self.kept.iter().any(|(own, _)| *own == ledger)
     }
 
+    fn finish_key(&self, is_booked: bool) -> String {
+        FinishBody::key(&wire_key(&self.key), is_booked).to_string()
+    }
+
     fn stand_in(&self, key: String, world: &World) -> Operation {
         let partition = world.network.partition_name(self.old).into();
         Operation::Cancel(Amend { key, partition, booking: self.booking.clone(), legs: None })
@@ -155,7 +159,7 @@ impl World {
     }
 
     fn order_a_finish(&mut self, change: Change, is_booked: bool, author: Author) {
-        let key = FinishBody::key(&wire_key(&change.key), is_booked).to_string();
+        let key = change.finish_key(is_booked);
         let order = self.order_as(key.clone(), change.stand_in(key, self));
         (order.author, order.step) = (author, Some(Step::Finish { change, is_booked }));
     }
@@ -208,6 +212,12 @@ impl World {
                 _ => false,
             };
             ensure!(is_fair, "{change:?} was refused as {reason:?}, and the booking is {live:?}");
+            return Ok(None);
+        }
+        let has_finish = |is_booked| !self.books.outcomes(&change.finish_key(is_booked)).is_empty();
+        if has_finish(true) || has_finish(false) {
+            // Its key was pruned before the finish's, to which a repeat goes on. It opens nothing, and leaves no time to decide.
+            ensure!(leaf.verdict.expires_ms == Some(draft.time_ms), "{change:?} has begun again");
             return Ok(None);
         }
         ensure!(live.is_some() && !(is_hold || is_busy || lacks_a_leg), "{change:?} has begun on {live:?}");
