@@ -58,6 +58,7 @@ class Lives(State):
             self.own(booking, booking.holds, block["time_ms"], gains=False)
             booking.ended_ms = block["time_ms"]
             del self.live[booking.key]
+        more |= {"replaces": booking.original.key} if booking.original else {}
         if booking.original and state != "held":
             booking.original.replacement, booking.original = None, None
         for ledger, name in booking.pools:
