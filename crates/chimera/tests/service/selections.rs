@@ -88,6 +88,16 @@ fn a_dark_ledger_hides_only_what_needs_it() {
     let account = site.run("hotel", "account show marketplace --ledger hotel --timeout 1");
     assert!(account.out.contains("admitted"), "{account:?}");
     account.fails_with("cannot read hotel+rail");
+
+    // A list that lacks a partition never passes for a whole one.
+    site.run("hotel", "amend home room --ledger hotel --waive --reason storm --timeout 1")
+        .fails_with("cannot read hotel+rail");
+    let stay = site.run("hotel", "bookings home --ledger hotel --json").ok().json();
+    assert_eq!(stay["waived_legs"], json!([0]), "{stay}");
+    site.kill("h");
+    let none = site.run("hotel", "bookings room --ledger hotel --partition hotel+rail --timeout 1");
+    assert!(!none.out.contains("booking"), "{none:?}");
+    none.fails_with("partition unavailable");
 }
 
 #[test]
