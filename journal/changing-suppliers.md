@@ -43,7 +43,7 @@ The intent seals where the change is decided with the account's `traveler_key`, 
 | The room and the flight | 157 | 129 |
 | No room, both legs or neither | 0 | 0 |
 
-Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile.
+Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile. A second run, with convoys and 57 kills, ended with 759 trains, 241 flights and nothing else, at 0.81 and 2.2 s.
 
 These are milliseconds through each interface, by the rows of `benchmarks/features calls`: medians of nine, on `small` without delays, with a debug build on a busy machine.
 
@@ -53,6 +53,8 @@ These are milliseconds through each interface, by the rows of `benchmarks/featur
 | Add a night | 15 | 31 | 17 | 17 | 18 |
 | Swap the seat for a flight | 37 | 50 | 37 | 37 | 41 |
 
-## Where it met pruning
+## What the simulator showed
 
-The simulator showed two things after its week had passed. A give-up by digest names no pools, so its key is kept for only a week, and the decision's limit then refuses a repeat. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.
+Two things appeared after its week had passed. A give-up by digest names no pools, so its key is kept for only a week, and the decision's limit then refuses a repeat. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.
+
+It also found a bug. A gateway that lacked an account's key for a while had a finish without its intent, and showed it in the operator's feed as the booking's state once more.
