@@ -29,4 +29,6 @@ My guess had been 64 blocks at a full block's price, and so a gain of eight to s
 
 **Decision.** None was built. The narrow window changes rule 2 for every block. A quiet partition that gets busy would wait for a decision after eight blocks, and voters would have to verify that one, where convoys are to leave decisions unchecked for 28. Blocks from before the upgrade would still need the whole wait. Convoys should also bring a padding block down to about 110 µs, or 7 ms for all 64, which is about what the fixed part's five pairings for each validator cost. Measure again then. The new epoch is the better rule if it still matters, since it costs the usual block nothing.
 
+With convoys, a leaf carries up to 24 empty blocks under one vote. That gains three times, as a window of 8 would have, and changes no rule. [Real processes still miss their aim](sweeps.md#on-real-processes), for other reasons.
+
 **Found on the way, and open.** A merge is exempt from the window, so no wait covers a vote on one. It takes a faulty leader of a later term, whose certificate only this validator has seen while its ledger decides the marker and the padding. That leader can then have two merges of one height signed. This is evidence against a correct validator, and no fork. It comes from reading and from `models/padding.py`, and wasn't tried on replicas.

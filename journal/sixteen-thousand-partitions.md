@@ -38,7 +38,7 @@ The account's refusal came after 0.35 s, and the operator's after 20 ms. At 16,0
 
 ## What is left
 
-- A gateway's first booking in a partition lists all that it runs, once for each ledger (`pulls/first_use.rs`). That was 27% of its CPU at 6,000. A pull copies every channel's count (`Inventory::acknowledged`), which was 7%.
+- A pull copies every channel's count (`Inventory::acknowledged`), which was 7% of a gateway's CPU at 6,000. [Sweeps](sweeps.md#sixteen-thousand-partitions) has later figures.
 - The file of births is written whole for new partitions, and the watch for hung partitions looks at each. Both were under 1% at 6,000.
 - The CPU for a stocked opening still grows by about 10 ms for each 1,000. Nobody has profiled that.
 

@@ -57,5 +57,5 @@ the last resort itself.
 The cost is the first column of the table above. It was not measured again. The scenarios are
 `a_false_lock_gets_no_old_block_decided_however_many_views_fail_after_a_restart` and `every_1b_is_in_the_log_though_no_2a_follows`.
 
-A restarted validator still sits out its last rank. Agreement no longer needs that on a sound disk, and taking it out would save a
-change of view when a whole cluster restarts.
+A restarted validator still sits out its last rank where a term's own leader leads. Agreement no longer needs that on a sound disk, and
+[a lent ballot does without it](sweeps.md).

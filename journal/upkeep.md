@@ -60,7 +60,8 @@ The restart was also an upgrade to rules 6, which adds a snapshot to each partit
 
 ## What is left
 
-- Measure all of it on a quiet machine, and with 5,000 partitions. The aim is 1 s, and 5 s after a restart of all, and only the rule has met it on real processes.
-- Bookings in 40 idle partitions took 15 to 20 s during a change of weight. They need pulls, and the cause isn't traced.
-- Partitions that are at work take their news and handovers at once. With convoys those should be sweeps too.
-- Under a small room a sweep is slow, and an operator's write waits for all of it.
+[Sweeps](sweeps.md) has the figures with convoys.
+
+- Measure all of it on a quiet machine, and with 5,000 partitions.
+- Partitions that are at work take their news and handovers at once.
+- An operator's write waits for the whole sweep.
