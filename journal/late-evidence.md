@@ -44,6 +44,7 @@ Two failures were the test's. One of those is a limit: if the later use is lost 
 
 ## What is left
 
+- A last round, of up to 1,200 histories, failed once. The late plan had left out an amendment for a newer hold, and the amendment's unit had been sold since. The further recovery restored it, and so revoked the booking. `PROPTEST_RNG_SEED=6 PROPTEST_CASES=600` shows it. No fix was tried. A replacement that keeps the leg's old units would prove that the amendment is of another chain.
 - An expired hold whose extension was lost stays expired. A record can't make a hold open again without new deadlines in every gateway's mirror, for a hold that has usually run out by then.
 - An expired replacement that was paid for stays expired, and its original stands. Bringing it back is what left a traveler with neither in 0.5.0.
 
