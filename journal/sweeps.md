@@ -41,18 +41,20 @@ These have a test, but no figure of their own:
 
 ## On real processes
 
-These are single runs with the profile `quick`, with data in memory and counters added for turns. The six cores were shared with compilers and tests, at a load average of 35 to 150. *Before* is without convoys, on a busier machine.
+These are single runs with the profile `quick`, with data in memory and counters added for turns. The six cores were shared with compilers and tests, at a load average of 15 to 60. *Before* is without convoys, on a busier machine.
 
 | Partitions | Event | `apart`: p99 and longest wait, s | Before | Over after, s | Validators' CPU, s |
 |--:|---|--:|--:|--:|--:|
 | 2,000 | A rule | 0.16, 0.17 | 0.41 | 20 | 50 |
 | 2,000 | A change of weight | 0.56, 0.73 | 4.5 | 27 | 100 |
+| 2,000 | One validator's restart | 0.17, 0.24 | | 29 | 77 |
 | 2,000 | A restart of all | 18, 19 | 71 | 64 | 208 |
 | 500 | A restart of all | 3.5, 3.9 | | 17 | 62 |
-| 500 | A dark ledger, with a hold in each partition | 0.70, 0.82 | | not over after 85 | 76 |
+| 500 | A dark ledger, with a hold in each partition | 0.17, 0.21 | | about 60 | 193 |
+| 500 | Its return | 0.29, 0.35 | | 39 | 146 |
 | 500 | A lost disk | 13, 15 | | 119 | 295 |
 
-The aims were 1 s, 5 s after a restart of all, 30 s for each event, and 20 s for the lost disk. The run with the dark ledger was ended before its return was over, and so before its history was checked.
+The aims were 1 s, 5 s after a restart of all, 30 s for each event, and 20 s for the lost disk. The histories passed their checks, but the run with 500 partitions' restart and lost disk was ended before its check. It also had a dark ledger, at a load of 150, where `apart` waited 0.82 s. Solo rounds and merges still take an election in each partition.
 
 **The restart misses.** An earlier build gave 2.5 s and 34 s at 2,000 partitions. In the last run voters refused blocks as too old, probably those that the kill had left undecided. That isn't traced. A process also sends about 14 statuses for each partition, where 8 would do.
 
