@@ -15,12 +15,13 @@ use crate::process::{Host, ProcessId};
 use crate::world::{MS, Micros, Seat, World};
 use crate::{Path, Verdict};
 
-/// It can be added to a seed of any other kind.
+/// Three of four seeds have convoys, with every theme. So has any seed to which this is added.
 pub const CONVOY_BIT: u64 = 1 << 50;
 
 /// A long beat gathers more leaves of a sparse workload.
-pub fn draw_beat(dice: &mut Dice) -> Duration {
-    Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000]))
+pub fn draw_beat(dice: &mut Dice, seed: u64) -> Option<Duration> {
+    let has_convoys = seed & CONVOY_BIT != 0 || (seed + seed / 16) % 4 != 3;
+    has_convoys.then(|| Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000])))
 }
 
 pub enum EngineInput {
@@ -59,8 +60,7 @@ impl Fleet for SharedHosts<'_> {
 impl World {
     pub fn start_engine(&mut self, id: ProcessId) {
         let process = &mut self.processes[id];
-        // Twins then give a leaf the same salt, by which the judges know it.
-        let nonce = Hash::of("salts", &process.secret.identity());
+        let nonce = Hash::of("salts", &(id as u64, process.life));
         process.engine = self.timing.beat.map(|beat| Engine {
             convoys: Convoys::new(self.network.clone(), process.secret.clone(), nonce, beat),
             unsynced: VecDeque::new(),
@@ -146,7 +146,7 @@ impl World {
         }
     }
 
-    /// Returns the replicas that have had a turn.
+    /// Returns the replicas that were visited.
     fn run_engines_errands(&mut self, id: ProcessId) -> Result<Vec<Seat>, String> {
         let process = &mut self.processes[id];
         let Some(engine) = process.engine.as_mut().filter(|engine| engine.convoys.has_errands()) else {
@@ -170,7 +170,7 @@ impl World {
         unsynced.iter().for_each(|(_, signed): &(_, Signed)| self.endanger_a_list(id, signed.votes.len()));
         sends.into_iter().try_for_each(|(to, signal)| self.emit_signal(id, &to, signal))?;
         let seats = Vec::from_iter(turns.into_iter().map(|partition| Seat { process: id, partition }));
-        seats.iter().try_for_each(|&seat| self.turn_for_engine(seat))?;
+        seats.iter().try_for_each(|&seat| self.visit_after_engine(seat))?;
         self.processes[id].engine.iter_mut().for_each(|engine| engine.unsynced.extend(unsynced.drain(..)));
         self.release_signed(id).map(|()| seats)
     }

@@ -92,7 +92,14 @@ impl World {
         self.meddling.dripper = seat.map(|seat| Dripper { seat, awaits_its_turn: false });
     }
 
+    /// A lent ballot is led by whoever leads its anchor's base chain.
     pub fn restart_leaders_before(&mut self, seat: Seat) -> Verdict {
+        let (anchor, is_lent) =
+            (self.anchor_of(seat.partition), |world: &World| world.replica(seat).is_some_and(|it| it.is_lent()));
+        if is_lent(self) && self.chains.latest_weights(anchor)[seat.process] > 0 {
+            self.restart_leaders_before(Seat { partition: self.network.base_chain(anchor), ..seat })?;
+            return self.run_until(ROUNDS_WAIT, is_lent);
+        }
         for _ in 0..TERMS_MAX {
             let leads = |other: &Seat| self.replica(*other).is_some_and(|replica| replica.is_leader());
             let leader = self.seats().filter(|other| other.partition == seat.partition).find(leads);

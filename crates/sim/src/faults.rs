@@ -278,8 +278,8 @@ impl World {
 
     /// Random crashes would seldom fall between the syncs of one list's leaves, or just after its signature has left.
     pub fn endanger_a_list(&mut self, id: ProcessId, leaves: usize) {
-        let chance = if leaves > 1 { 40 } else { 2 };
-        if self.now < self.storm.until && self.storm.mix.contains(&Fault::Crash) && self.dice.below(1_000) < chance {
+        let chance = if leaves > 1 { 30 } else { 2 * usize::from(self.storm.mix.contains(&Fault::Crash)) };
+        if self.now < self.storm.until && self.dice.below(1_000) < chance {
             let at = self.now + self.dice.within(0..self.processes[id].sync_time_max);
             self.schedule(at, Event::PowerCut(id));
         }

@@ -56,13 +56,9 @@ impl World {
             lists.extend(shares.iter().map(|share| (*convoy, share.set)));
         }
         for (convoy, set) in lists {
-            // A vote that is alone in one list lacks the salt that it has in another.
-            let salt = |partition, vote: &Vote| {
-                let shown = || Some(self.register.0.get(&convoy)?.get(partition)?.salt);
-                vote.place.as_ref().map(|place| place.salt).or_else(shown).unwrap_or(VoteSalt([0; _]))
-            };
+            let salt = |vote: &Vote| vote.place.as_ref().map_or(VoteSalt([0; _]), |place| place.salt);
             let listed = votes.iter().filter(|(_, vote)| vote.statement.ballot.sets.contains(&set));
-            let leaves = Vec::from_iter(listed.map(|(of, vote)| (*of, vote.statement.clone(), salt(of, vote))));
+            let leaves = Vec::from_iter(listed.map(|(of, vote)| (*of, vote.statement.clone(), salt(vote))));
             self.judge_list(id, &leaves)?;
             let is_tips = self.register.leaves(&convoy).any(|leaf| leaf.block.is_none());
             self.coverage.reach(match (is_tips, leaves[0].1.kind) {

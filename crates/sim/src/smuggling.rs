@@ -28,7 +28,9 @@ impl World {
             self.restart_leaders_before(seat)?;
         }
         self.muffle_leader(Some(seat));
-        self.run_until(ROUND, |world| world.committed_tip(seat).is_some())?;
+        // A captain learns of a decision only with the next list of tips.
+        let tips = if self.timing.beat.is_some() { 3 * ROUND } else { 0 };
+        self.run_until(ROUND + tips, |world| world.committed_tip(seat).is_some())?;
         match self.partners_can_vote_alone(seat.partition, ledger) && self.dice.percent(70) {
             true => self.made_up_import(seat, ledger).map(|entry| (entry, Hash::ZERO)),
             false => self.undecided_import(seat, ledger)?,
@@ -58,7 +60,7 @@ impl World {
         self.network.ledgers_of(partition).iter().any(|&other| within_bound(self.chains.latest_weights(other), refuses))
     }
 
-    fn run_until(&mut self, longest: Micros, is_over: impl Fn(&World) -> bool) -> Verdict {
+    pub fn run_until(&mut self, longest: Micros, is_over: impl Fn(&World) -> bool) -> Verdict {
         let until = self.now + longest;
         while self.now < until && !is_over(self) {
             self.send_orders()?;

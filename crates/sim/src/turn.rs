@@ -64,16 +64,26 @@ impl World {
         self.start_afresh_if_need_be(seat)
     }
 
+    /// The engine has changed a replica. As in a node, a validator needs no turn for a convoy's block unless it asks for one.
+    pub fn visit_after_engine(&mut self, seat: Seat) -> Verdict {
+        let is_validator = self.processes[seat.process].validator.is_some();
+        let replica = &mut self.host(seat).replica;
+        let outputs = replica.outputs();
+        let is_news = |output: &Output| match output {
+            Output::Send { .. } | Output::Row(_) | Output::Snapshot(_) => false,
+            Output::Executed { .. } => !(is_validator && replica.is_lent()),
+            _ => true,
+        };
+        let (needs_turn, due) = (replica.wants_tick() || outputs.iter().any(is_news), replica.decision_due());
+        self.take_outputs(seat, outputs)?;
+        if needs_turn {
+            return self.turn(seat);
+        }
+        due.into_iter().for_each(|due| self.wake(seat, due.as_micros() as Micros));
+        self.drive_disk(seat)
+    }
+
     pub fn turn(&mut self, seat: Seat) -> Verdict {
-        self.take_turn(seat, true)
-    }
-
-    /// After a visit of the engine, a replica gets no tick that it doesn't ask for.
-    pub fn turn_for_engine(&mut self, seat: Seat) -> Verdict {
-        self.take_turn(seat, false)
-    }
-
-    fn take_turn(&mut self, seat: Seat, must_tick: bool) -> Verdict {
         self.scrub(seat);
         let now = self.processes[seat.process].now(self.now);
         let process = &mut self.processes[seat.process];
@@ -82,14 +92,9 @@ impl World {
         process.sides.births.begin_left_sides(replica, now);
         host.relayer.before_tick(replica, Duration::from_micros(self.now));
         process.reads.attend(replica, now);
-        if must_tick || replica.wants_tick() {
-            replica.tick(now);
-        }
-        for output in replica.outputs() {
-            self.trace_output(seat, &output);
-            self.host(seat).relayer.observe(&output);
-            self.take_output(seat, output)?;
-        }
+        replica.tick(now);
+        let outputs = replica.outputs();
+        self.take_outputs(seat, outputs)?;
         self.note_readiness(seat);
         self.begin_sides(seat)?;
         self.flood_a_new_leader(seat);
@@ -129,6 +134,14 @@ impl World {
             *timer_at = Some(at);
             self.schedule_input(at, seat, Input::Timer);
         }
+    }
+
+    fn take_outputs(&mut self, seat: Seat, outputs: Vec<Output>) -> Verdict {
+        outputs.into_iter().try_for_each(|output| {
+            self.trace_output(seat, &output);
+            self.host(seat).relayer.observe(&output);
+            self.take_output(seat, output)
+        })
     }
 
     fn take_output(&mut self, seat: Seat, output: Output) -> Verdict {

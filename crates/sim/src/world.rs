@@ -124,7 +124,7 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> World {
         let mut dice = Dice::new(seed);
         let (has_lists, is_wide) = (seed & crate::LISTED_BIT != 0, seed & crate::WIDE_BIT != 0);
-        let beat = (seed & crate::CONVOY_BIT != 0).then(|| crate::convoying::draw_beat(&mut dice));
+        let beat = crate::convoying::draw_beat(&mut dice, seed);
         let has_changes = seed & crate::CHANGING_BIT != 0;
         let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT | crate::CHANGING_BIT);
         chimera_types::testing::watch_signings();

@@ -223,8 +223,11 @@ impl Voyage {
             let (digest, share) = sign_list(turn.own.scheme(), &turn.own.secret, &leaves);
             signed.insert(set);
             for (&leaf, place) in list.leaves.iter().zip(&list.places) {
-                let vote = || Vote::listed(manifest.cargo[leaf].statement(kind), share, place.clone());
-                votes.entry(manifest.cargo[leaf].partition).or_insert_with(vote);
+                // A vote that is alone in its list lacks the salt, by which a driver can check the others.
+                let cargo = &manifest.cargo[leaf];
+                if votes.get(&cargo.partition).is_none_or(|vote: &Vote| vote.place.is_none()) {
+                    votes.insert(cargo.partition, Vote::listed(cargo.statement(kind), share, place.clone()));
+                }
             }
             let audiences = if kind == Kind::OneB { route.audiences(set) } else { Vec::new() };
             for (place, shares) in shares.iter_mut().enumerate() {
