@@ -12,6 +12,7 @@ use chimera_types::*;
 use crate::adversary::Adversary;
 use crate::dice::Dice;
 use crate::process::ProcessId;
+use crate::theme::Theme;
 use crate::wire::{EVERYONE, Group};
 use crate::world::{MS, SECOND, Seat, World};
 use crate::{Path, Verdict};
@@ -61,10 +62,12 @@ pub struct Piracy {
 }
 
 impl Piracy {
-    pub fn draw(dice: &mut Dice) -> Piracy {
+    pub fn draw(dice: &mut Dice, theme: Theme) -> Piracy {
         use Trick::*;
         let all = [TwoRoots, HiddenLeaf, FalseTips, Starving, Boasting, Garbling, BlindVotes, FalseWitness, Flapping];
-        let tricks = dice.shuffled(all).into_iter().take(dice.pick(&[0, 2, 3, 4, all.len()])).collect();
+        let mut tricks = Vec::from_iter(dice.shuffled(all).into_iter().take(dice.pick(&[0, 2, 3, 4, all.len()])));
+        // Only a wholly Byzantine anchor is believed.
+        tricks.extend((matches!(theme, Theme::Sabotage { .. }) && dice.percent(70)).then_some(Flapping));
         Piracy { tricks, zeal: dice.pick(&[10, 30, 90]), ..Piracy::default() }
     }
 }

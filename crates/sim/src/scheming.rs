@@ -80,6 +80,11 @@ impl World {
 
     /// P7: each schemer that leads a quiet partition tries its tricks there.
     pub fn withstand_schemers(&mut self) -> Verdict {
+        // Lent ballots have few leaders, so chance would seldom make one a schemer.
+        if self.timing.beat.is_some() && self.cast.adversaries.values().any(|kind| *kind == Adversary::Schemer) {
+            self.make_a_faulty_captain()?;
+            self.calm_down()?;
+        }
         let is_schemer = |seat: &Seat| self.processes[seat.process].adversary == Some(Adversary::Schemer);
         for seat in Vec::from_iter(self.seats().filter(is_schemer)) {
             if self.next_joint_block(seat).is_some() {

@@ -4,11 +4,11 @@
 //! signature must be on a digest that the simulator computes itself, from votes that it judges, and may count only after that.
 //! So a new kind of message, or a list with a hidden leaf, fails the run, where it would otherwise only blind the judges.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chimera_consensus::Message;
 use chimera_types::testing::{Signing, take_signings};
-use chimera_types::{Hash, Kind, List, PartitionId, Statement, Vote, VoteKey, VoteSalt};
+use chimera_types::{Ballot, Hash, Kind, List, PartitionId, Statement, Vote, VoteKey, VoteSalt};
 
 use crate::cast::{ValidatorId, within_bound};
 use crate::process::ProcessId;
@@ -33,6 +33,9 @@ pub struct Signatures {
     /// When each was made, and in which life of its process.
     recent: VecDeque<(Micros, ValidatorId, Hash, u32)>,
     one_bs: BTreeMap<(PartitionId, Statement), Group>,
+    /// The ballots in each list of 1b votes, and those of which anybody has verified such a list's sum.
+    ballots: BTreeMap<Hash, Vec<(PartitionId, Ballot)>>,
+    proven: BTreeSet<(PartitionId, Ballot)>,
     #[cfg(test)]
     blindness: Option<tests::Blindness>,
 }
@@ -60,7 +63,12 @@ impl World {
         let list = List::new(leaves.iter().map(hash).collect()).ok_or("a list is empty, or too long")?;
         let (partition, first, salt) = &leaves[0];
         ensure!(leaves.iter().all(|(_, vote, _)| vote.kind == first.kind), "a list has votes of two kinds");
-        self.release(process, list.place(0, *salt).digest(first, self.network.domain(*partition), *partition))?;
+        let digest = list.place(0, *salt).digest(first, self.network.domain(*partition), *partition);
+        self.release(process, digest)?;
+        if first.kind == Kind::OneB {
+            let ballots = || leaves.iter().map(|(partition, vote, _)| (*partition, vote.ballot.clone())).collect();
+            self.signatures.ballots.entry(digest).or_insert_with(ballots);
+        }
         for (partition, statement, _) in leaves {
             let seat = Seat { process, partition: *partition };
             if leaves.len() > 1 {
@@ -101,13 +109,17 @@ impl World {
             let set = self.replica(seat).and_then(|replica| replica.sets().get(*id));
             let has_quorum = set.is_some_and(|set| within_bound(&self.cast.weights_of(&set), silent));
             ensure!(has_quorum, "{seat:?} sends a 2a without a polka of ledger {}: {two_a:?}", id.ledger);
+            // A lock that nobody can prove stops the partition for good, unless a polka of its ballot can be shown.
+            let is_proven = self.signatures.proven.contains(&(seat.partition, two_a.ballot.clone()));
+            ensure!(is_proven, "{seat:?} believes MACs before any polka of the ballot was verified: {two_a:?}");
         }
         Ok(())
     }
 
     /// Call this before anything else judges what a replica has concluded, and after each event.
     pub fn check_signatures(&mut self) -> Verdict {
-        let (cast, Signatures { unsent, sent, listed, recent, .. }) = (&self.cast, &mut self.signatures);
+        let (cast, Signatures { unsent, sent, listed, recent, ballots, proven, .. }) =
+            (&self.cast, &mut self.signatures);
         for signing in take_signings() {
             let (Signing::Made(_, digest) | Signing::Accepted(_, digest)) = signing;
             let is_unsent = |&id: &ValidatorId| cast.is_correct(id) && sent.get(&digest).unwrap_or(&0) >> id & 1 == 0;
@@ -120,6 +132,7 @@ impl World {
                     }
                 }
                 Signing::Accepted(keys, _) => {
+                    proven.extend(ballots.remove(&digest).into_iter().flatten());
                     let Some(voters) = unsent.get(&digest).map(|all| all & !listed.get(&digest).unwrap_or(&0)) else {
                         continue;
                     };
@@ -145,7 +158,7 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Ballot, Place, Scheme};
+    use chimera_types::{Place, Scheme};
 
     use super::*;
     use crate::LISTED_BIT;

@@ -150,7 +150,7 @@ impl World {
             wire: Wire::default(),
             storm: Storm::draw(&mut dice, theme),
             plot: Plot::draw(&mut dice, theme),
-            piracy: if beat.is_some() { Piracy::draw(&mut dice) } else { Piracy::default() },
+            piracy: if beat.is_some() { Piracy::draw(&mut dice, theme) } else { Piracy::default() },
             meddling: Meddling::default(),
             exhaustion: None,
             false_state: None,
