@@ -119,7 +119,12 @@ impl World {
         let (unsettled, settled): (Vec<_>, Vec<_>) = chain
             .filter(|known| trades(&known.block.header.draft))
             .partition(|known| known.block.header.draft.height > solo.settled);
-        let time_ms = |blocks: &[&Known]| blocks.first().map_or(0, |known| known.block.header.draft.time_ms);
+        let time_ms = |known: Option<&&Known>| known.map_or(0, |known| known.block.header.draft.time_ms);
+        // A hold that ran out in a void block is back after the merge, and runs out again.
+        let is_void = |known: &Known| {
+            self.is_sound(solo.partition) && known.deciders.len() < known.block.header.draft.links.len()
+        };
+        let period = time_ms(settled.iter().find(|known| !is_void(known)))..=time_ms(unsettled.first());
         let operation = |leaf: &Leaf| self.clients.operation(&leaf.key.to_string());
         let original_of = |key: &str| match self.clients.operation(key) {
             Some(Operation::Book(book)) => book.original().cloned(),
@@ -149,7 +154,7 @@ impl World {
             let later = done.clone().filter(|leaf| !is_in_books(leaf)).filter_map(|leaf| self.deadline_from(leaf));
             let later = later.filter_map(|(key, at_ms)| (key == hold).then_some(at_ms));
             let at_ms = later.chain(live.get(hold).and_then(|live| live.expires_ms)).fold(first_ms, u64::max);
-            (time_ms(&settled)..=time_ms(&unsettled)).contains(&at_ms)
+            period.contains(&at_ms)
         };
         let bookings =
             done.clone().filter(|leaf| matches!(operation(leaf), Some(Operation::Book(_) | Operation::Amend(_))));
