@@ -88,7 +88,7 @@ to that very digest, under its own copy of the set. Going through the process's 
 
 ## What is left before it is switched on
 
-1. **The simulator must run it**, with the inventory, power cuts between two leaves, and a captain that hides a leaf or flaps. The scenarios have no unsynced writes.
+1. [The simulator runs it](convoys-in-the-simulator.md).
 2. The tests of real processes [have run with it](convoys-on-real-processes.md). Listed partitions lend their ballots too, so `tessera` must be timed.
 3. Evidence, the votes that peers show and rule 6 are [done](faulty-peers-in-convoys.md).
 4. So are the limits on signals.
@@ -97,5 +97,5 @@ to that very digest, under its own copy of the set. Going through the process's 
 7. **A captain's blocks** have no window or throttle, and a fixed beat.
 8. **Waste:** a node gives a replica a whole turn for each block, a verdict carries its decision although voters have verified that, terms travel apart from
    pulses, and a region's aggregator is the first of the base chain's order. Stage times and the count of blocks miss what travels in convoys.
-9. The manual has it. In the simulator, the driver must call `World::judge_list` and `check_row_before`.
+9. The manual has it.
 10. **Delete** lone blocks, the lobby, the common delay and the hashed workers.

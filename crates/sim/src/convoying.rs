@@ -15,13 +15,12 @@ use crate::process::{Host, ProcessId};
 use crate::world::{MS, Micros, Seat, World};
 use crate::{Path, Verdict};
 
-/// Three of four seeds have convoys, with every theme. So has any seed to which this is added.
+/// It can be added to a seed of any other kind. `journal/convoys-in-the-simulator.md` says why most seeds don't have them yet.
 pub const CONVOY_BIT: u64 = 1 << 50;
 
 /// A long beat gathers more leaves of a sparse workload.
 pub fn draw_beat(dice: &mut Dice, seed: u64) -> Option<Duration> {
-    let has_convoys = seed & CONVOY_BIT != 0 || (seed + seed / 16) % 4 != 3;
-    has_convoys.then(|| Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000])))
+    (seed & CONVOY_BIT != 0).then(|| Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000])))
 }
 
 pub enum EngineInput {

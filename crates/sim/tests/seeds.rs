@@ -1,5 +1,6 @@
 use chimera_sim::{
-    CHANGING_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
+    CHANGING_BIT, CONVOY_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT,
+    run, survey,
 };
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
@@ -66,12 +67,8 @@ fn quorums_with_parts_serve_wherever_others_do() {
 #[test]
 fn six_ledgers_that_share_their_validators_keep_every_promise() {
     let first = WIDE_BIT + LISTED_BIT + OPENING_SEEDS.start;
-    let survey = survey(first..first + 8, cores(), |_| {});
-    let failures = Vec::from_iter(survey.failures.iter().map(ToString::to_string));
+    let failures = Vec::from_iter(survey(first..first + 8, cores(), |_| {}).failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for path in [Path::ListOfSeveralBlocks, Path::ListOfTips, Path::SliceOfSome] {
-        assert!(survey.coverage.count(path) > 0, "{path:?}");
-    }
 }
 
 #[test]
@@ -91,5 +88,18 @@ fn trips_change_their_suppliers_amid_everything_else() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for path in [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate] {
         assert!(survey.coverage.count(path) > 0, "{path:?}");
+    }
+}
+
+#[test]
+fn convoys_keep_every_promise_and_their_votes_are_judged() {
+    for (first, count) in [(CONVOY_BIT, 32), (CONVOY_BIT + WIDE_BIT + OPENING_SEEDS.start, 4)] {
+        let survey = survey(first..first + count, cores(), |_| {});
+        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        for path in [Path::ListOfOneBs, Path::ListOfTwoAs, Path::ListOfTips, Path::ListOfSeveralBlocks, Path::Delivered]
+        {
+            assert!(survey.coverage.count(path) > 0, "{path:?}");
+        }
     }
 }
