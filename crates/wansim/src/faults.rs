@@ -187,6 +187,8 @@ impl World {
         }
         let (health, victims) = afflicted;
         self.trace(0, || format!("{fault:?} hits {:.1}% of the weight", 100.0 * self.layout.share_of(&victims)));
+        let leaders = self.seats.iter().filter(|seat| seat.replica.is_leader());
+        self.tally.leaders_hit = leaders.filter(|seat| victims.contains(&seat.process)).count();
         victims.into_iter().for_each(|process| self.health[process] = health);
     }
 

@@ -26,6 +26,10 @@ pub struct Report {
     /// The terms, and the solo rounds, that were entered.
     pub terms: usize,
     pub solo_rounds: usize,
+    /// Those of the terms that were first entered when a later one had begun.
+    pub terms_passed_over: usize,
+    /// The partitions whose leader was among the validators that the fault silenced.
+    pub leaders_hit: usize,
     /// How often a validator began to vote for another view.
     pub timeouts: u64,
     /// Of the first partition.
@@ -60,6 +64,8 @@ impl fmt::Display for Report {
 pub struct Tally {
     pub cpu: Micros,
     pub timeouts: u64,
+    pub leaders_hit: usize,
+    terms_passed_over: usize,
     messages: u64,
     sent_bytes: BTreeMap<usize, u64>,
     /// The lowest and highest commit.
@@ -104,6 +110,8 @@ impl World {
             let solo = (ledger.round > 0).then_some(ledger.set.ledger);
             if self.tally.views.insert((state.partition, ledger.term, ledger.round, solo)) {
                 let (term, round, leader) = (ledger.term, ledger.round, &ledger.leader);
+                let is_passed_over = self.tally.views.iter().any(|view| view.0 == state.partition && view.1 > term);
+                self.tally.terms_passed_over += usize::from(is_passed_over && round == 0);
                 self.trace(seat, || format!("enters {term}.{round}, led by {} in {}", leader.name, leader.region));
             }
         }
@@ -145,6 +153,8 @@ impl World {
             resumed: self.outages.resumed / MS,
             terms: tally.views.len() - tally.views_before.len() - solo_rounds,
             solo_rounds,
+            terms_passed_over: tally.terms_passed_over,
+            leaders_hit: tally.leaders_hit,
             timeouts: tally.timeouts,
             blocks_per_s: blocks * SECOND / elapsed,
             messages_per_s: tally.messages * SECOND / elapsed,
