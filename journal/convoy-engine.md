@@ -6,7 +6,7 @@ With many ledgers nearly every bundle has two or three blocks of its own, and [e
 messages, wake-ups and syncs. Blocks can't be merged, since each partition has its own voters. So all but their execution has to be paid once for each
 leader and beat. [Lists](listed-votes.md) let one signature count as many votes. This page is about the engine that makes and counts those lists.
 
-**It is switched off**, by `BEAT` in `crates/types/src/list.rs`. The engine is `consensus/src/convoy`, and a node drives it in `worker/convoys.rs`. Scenarios run it on real replicas in `consensus/tests/scenarios/convoys`, whatever that says.
+The figures here are of its first form. [Filling convoys](filling-convoys.md) has what came after, and it now always runs. The engine is `consensus/src/convoy`, and a node drives it in `worker/convoys.rs`. Scenarios run it on real replicas in `consensus/tests/scenarios/convoys`.
 
 ## What it gains
 
@@ -86,16 +86,11 @@ to that very digest, under its own copy of the set. Going through the process's 
 - Three scenarios passed without the rule that they were written for, since a partition's next block covers a missed one. They were made sharper. Each of these now fails one: believing any MAC,
   signing a leaf that wasn't cast, ignoring reports, and having no new lists, lanes, tips, audits or change of aggregators.
 
-## What is left before it is switched on
+## What followed, and what is left
 
-1. [The simulator runs it](convoys-in-the-simulator.md).
-2. The tests of real processes [have run with it](convoys-on-real-processes.md). Listed partitions lend their ballots too, so `tessera` must be timed.
-3. Evidence, the votes that peers show and rule 6 are [done](faulty-peers-in-convoys.md).
-4. So are the limits on signals.
-5. So is the [judging of captains](failing-captains.md).
-6. **One worker has every shared partition**, and none moves to a thread of its own.
-7. **A captain's blocks** have no window or throttle, and a fixed beat.
-8. **Waste:** a node gives a replica a whole turn for each block, a verdict carries its decision although voters have verified that, terms travel apart from
-   pulses, and a region's aggregator is the first of the base chain's order. Stage times and the count of blocks miss what travels in convoys.
-9. The manual has it.
-10. **Delete** lone blocks, the lobby, the common delay and the hashed workers.
+[The simulator](convoys-in-the-simulator.md) and [the tests of real processes](convoys-on-real-processes.md) run it. Other pages have [faulty peers](faulty-peers-in-convoys.md), [failing captains](failing-captains.md) and [sweeps](sweeps.md).
+
+- A captain's blocks have no throttle among accounts, and accounts aren't charged for the blocks that they cause.
+- The anchors' terms travel apart from pulses.
+- An opening still takes several blocks, and a gateway has a subscription for each partition.
+- `wansim` has no engine, so it times only ballots that aren't lent.

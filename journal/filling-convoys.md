@@ -54,6 +54,38 @@ The beat is the first doubling that is three times that lateness. The first vers
 A base chain has too few polkas for a measure of its own, so it takes that of its process. It is a least gap and no grid, since a lone pull then leaves at once, and for Poisson arrivals of 8 a second the two differ by only a sixth in blocks.
 A leader that is no captain has no measure, and keeps the shortest beat.
 
+## On a quiet machine
+
+[The manual](../docs/performance.md#many-ledgers) has a release build's runs: 300 a second all commit, with p99s of 518 to 759 and 793 to 984 ms, so the target's 450 and 700 are missed. These are single runs of 20 s at 300 a second with the `quick` profile,
+each on a network that was under a minute old. The first column is acca1209. The second adds three things at once: a vote's log goes to the journal without a visit, sums leave before other convoys are executed, and aggregators have the fewest seats.
+
+| Beat | Committed; popular p50; p99 of a 1b's sync, ms | With those three | The busiest thread ran, and waited for a core, % |
+|---|---|---|---|
+| Following the load | 280; 879; 315 | 227; 1,001; 24 | 80, 20 |
+| 48 ms | 224; 1,286; 532 | 280; 653; 31 | 66 to 78, 22 to 33 |
+| 72 ms | 242; 1,035; 347 | 284; 872; 26 | 79, 21 |
+
+So the sync's tail is gone, and the rate didn't move: **what stands in the way is the common worker of the busiest captain.** That host sits in seven of twelve ledgers. At 270 a second it took 0.64 of a core, where the next host's took 0.48:
+
+| Cores | For |
+|--:|---|
+| 0.26 | BLS: its own lists, the tips, and the proofs of imports |
+| 0.15 | Turns of replicas |
+| 0.10 | Screening batches and building blocks |
+| 0.13 | Voting, adding up and sockets |
+
+Once waits pass 500 ms, gateways take leases and ask for decisions, which lands on the same thread. What to try, in order: deal the anchors' captains out over hosts, sign and pair on helper threads, and give a submitted batch no turn at the captain.
+After that come the gateways, at 6 cores of 24, since each verifies every list, and the base chains, at 5.
+
+`tessera` at 25,000 a second fills this machine with or without convoys. These are runs of 40 s in turn, without link-time optimization. The host took 8 to 9% of the first pair.
+
+| | Committed a second | p50 / p99, ms | Validators' and gateways' cores |
+|---|---|---|---|
+| 970b2166 | 16,630, 24,959, 23,462 | 1,748 / none, 682 / 2,877, 751 / none | 23.3, 24.9, 25.4 |
+| 7a90d1ec | 20,017, 24,999, 22,526 | 1,608 / none, 452 / 1,665, 724 / none | 23.8, 24.6, 24.8 |
+
+That shows no difference, and is too noisy to rule one out. In runs of 20 s, before a bulky partition got its thread at once, the two pairs that turned nothing away had p99s of 1,181 and 685 for 970b2166, against 1,367 and 1,592. The election at the start of a flood is the likely cause.
+
 ## Very busy partitions
 
 With one worker for all shared partitions, `tessera`'s two busy ones would share a thread, and have no standbys and no throttle.

@@ -102,3 +102,40 @@ A gateway that doesn't follow a pull's destination shows it as an unfinished mov
 3. **Each partition has its own rounds of reads.**
 4. **The hosts that are in the most ledgers lead and aggregate nearly everywhere**, so they starve first.
 5. **An idle partition still takes 0.5 MB.** Much less needs [a dormant replica to be unloaded](workers.md).
+
+## The manual's figures before convoys
+
+These are runs of [`combinations`](../crates/bench/README.md#many-ledgers) for 20 s on 32 AMD EPYC cores. Each network was new, so the waits include every
+partition's opening and every marketplace's first visit to it, and any retries. Nothing was missed, and every history passed. Cells are p50 / p99 in ms, with a row for each run.
+
+```sh
+benchmarks/measure --workload combinations --seconds 20 --check --audit-after 0 --network 12x40 --rate 30 --marketplaces 1
+```
+
+| Ledgers, validators | Marketplaces | Bundles a second | Popular | Rare | First-used | Cores in all |
+|---|--:|--:|--:|--:|--:|--:|
+| 12, 40 | 1 | 30 | 235 / 847 | 419 / 580 | 549 / 1,017 | 14 |
+| | | | 234 / 1,391 | 416 / 604 | 553 / 1,170 | 13 |
+| | | | 235 / 488 | 415 / 606 | 551 / 723 | 14 |
+| | 1 | 60 | 252 / 1,111 | 499 / 1,243 | 650 / 1,330 | 21 |
+| | | † | 356 / 1,231 | 736 / 2,335 | 1,154 / 2,365 | 22 |
+| | | † | 359 / 1,698 | 747 / 2,707 | 977 / 3,080 | 22 |
+| | 1 | 100* | 695 / 3,336 | 907 / 4,551 | 1,835 / 5,288 | 25 |
+| | 1 | 200* | 1,878 / 10,838 | 4,448 / 18,727 | 6,672 / 23,544 | all |
+| | 10 | 30* | 274 / 3,158 | 499 / 3,799 | 816 / 2,779 | 24 |
+| | | | 272 / 3,056 | 473 / 3,609 | 876 / 4,616 | 25 |
+| | | | 267 / 2,912 | 480 / 2,363 | 789 / 3,420 | 24 |
+| 24, 60 | 1 | 10 | 280 / 2,486 | 582 / 2,269 | 596 / 2,269 | 9 |
+| | | | 258 / 2,357 | 568 / 1,353 | 587 / 1,353 | 9 |
+| | | | 279 / 1,490 | 568 / 1,123 | 575 / 1,123 | 9 |
+
+The first three rows are of 0.5.0 at b259ffff, without link-time optimization. The others are of 0.4.0 at 78c59958, and weren't measured again.
+
+\* These are of 0.4.0 at 6e405057, without link-time optimization.
+
+† The host took 13 to 15% of the CPU.
+
+A *warm* network has had 40 s of the same load before. At d3f85e15 and without link-time optimization, 12 ledgers are then prompt at 75 bundles a second, on 20 cores: popular ones wait 231 / 309 ms and rare ones 431 / 508. At 100 the p99s are 510 and 734. Those are medians of three runs of 15 s, with `--warm 40` added to the command above.
+On the reference layout, 24 ledgers with 160 validators carry 100 bundles a second on 79 cores. Popular ones wait 242 / 391 ms and rare ones 449 / 592. Offered 300, they commit 225. [The journal](where-the-time-goes.md) has each stage of those single runs.
+
+The target is a p99 of 400, 600 and 900 ms with 12 ledgers at 1,000 a second, and is far off, since [nearly every bundle has blocks of its own](sparse-partitions.md).
