@@ -67,3 +67,6 @@ Exceptions in the new promises:
 
 `wansim`'s test of a random third failed once its draw hit a leader: one election skipped a successor, and the skipped term was first entered 23 ms after the next, so it counted two. It now allows one such term, and none at all unless a leader is hit.
 A second reading found the old count wrong, and the new test looser in just that case and still dependent on the order of the two terms.
+
+Further judges of the simulator had a reading of their own. `freed_without_verdict` is looser, since a merge undoes void blocks and their holds expire again. `check_signatures` excuses a lone signature on a vote that was judged in a list, for the sake of its own forgers.
+`check_row_before` is too loose: any 2a in the engine's queue skips it, where it should demand the least of those heights. That isn't mended.
