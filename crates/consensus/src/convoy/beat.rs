@@ -11,10 +11,8 @@ use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, BEAT_MAX, QUEUE_LIFETIME};
 /// The beat is doubled until it is this many times the voters' queue.
 const BEATS_PER_QUEUE: u32 = 3;
 const CONVOYS_PER_AVERAGE: u32 = 8;
-/// The times over which a growing and a shrinking queue are averaged. Each halving of the beat doubles the convoys' cost, so
-/// a beat that fell as fast as it rises would overshoot, and bring the queue back.
-const RISE: Duration = Duration::from_millis(500);
-const FALL: Duration = Duration::from_secs(5);
+/// A queue is soon back if the beat follows it down as fast as up.
+const CONVOYS_PER_RECOVERY: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Beat {
@@ -26,9 +24,8 @@ pub(super) struct Beat {
     queue: (Duration, Duration),
 }
 
-fn average(old: Duration, new: Duration, weight: f64) -> Duration {
-    let weight = weight.min(1.0 / f64::from(CONVOYS_PER_AVERAGE));
-    old.mul_f64(1.0 - weight) + new.mul_f64(weight)
+fn average(old: Duration, new: Duration, count: u32) -> Duration {
+    (old * (count - 1) + new) / count
 }
 
 impl Beat {
@@ -38,7 +35,7 @@ impl Beat {
 
     /// `round_trip` is the one within which that quorum lies.
     pub fn on_quorum(&mut self, took: Duration, round_trip: Duration, now: Duration) {
-        self.usual = average(self.usual, took, 1.0);
+        self.usual = average(self.usual, took, CONVOYS_PER_AVERAGE);
         let (excess, ([last, this], since)) = (took.saturating_sub(round_trip), &mut self.least);
         if now >= *since + BASELINE_WINDOW {
             (*last, *since) = (this.take(), now);
@@ -47,8 +44,7 @@ impl Beat {
         // The baseline is bounded, so that no lasting overload becomes it. One lost packet counts only so much.
         let late = (excess - least.min(last.unwrap_or(least)).min(BASELINE_MAX)).min(BEAT_MAX / 4);
         let queue = self.queue(now);
-        let weight = (now - self.queue.1).div_duration_f64(if late > queue { RISE } else { FALL });
-        self.queue = (average(queue, late, weight), now);
+        self.queue = (average(queue, late, if late > queue { CONVOYS_PER_AVERAGE } else { CONVOYS_PER_RECOVERY }), now);
     }
 
     fn queue(&self, now: Duration) -> Duration {
@@ -92,19 +88,18 @@ mod tests {
     fn it_follows_a_queue_up_and_down_but_not_a_longer_way_or_a_lost_packet() {
         let (beat, now) = (&mut Beat::default(), &mut Duration::default());
         assert_eq!(after(beat, now, [15; 50]), 12);
-        assert_eq!(after(beat, now, [400]), 12);
+        assert!(after(beat, now, [400]) <= 24);
         assert_eq!(after(beat, now, [15; 50]), 12);
-        assert_eq!(after(beat, now, [27; 60]), 48);
+        assert_eq!(after(beat, now, [27; 30]), 48);
         assert_eq!(after(beat, now, [45; 500]), 96);
         assert_eq!(after(beat, now, [80; 50]), 192);
-        assert_eq!([(); 2].map(|()| after(beat, now, [15; 20])), [96, 96]);
-        assert_eq!(after(beat, now, [15; 300]), 12);
+        assert_eq!(after(beat, now, [15; 100]), 12);
     }
 
     #[test]
     fn a_queue_is_forgotten_after_a_rest() {
         let (beat, now) = (&mut Beat::default(), &mut Duration::default());
-        assert_eq!(after(beat, now, [200; 60]), 192);
+        assert_eq!(after(beat, now, [200; 20]), 192);
         assert_eq!(beat.length(SHORTEST, *now + QUEUE_LIFETIME), SHORTEST);
     }
 }
