@@ -35,9 +35,12 @@ const ATTEMPTS_MAX: u32 = 6;
 /// The blocks of a beat that travel together.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Lane {
-    /// With those of their ledgers that have been late, or have failed to cast one of the partition's leaves.
+    /// With those of their ledgers that have just been late, or have failed to cast one of the partition's leaves.
     Usual(Vec<LedgerId>),
     Straggling(Vec<LedgerId>),
+    /// Some of its ledgers were late a while ago. After a shortage of CPU most were, and a lane for each combination of them
+    /// would keep it short.
+    Probation,
     /// A ballot's first polka is verified, and its voters may still be opening the partition.
     First,
     Heavy(PartitionId),
@@ -201,10 +204,13 @@ impl Captain {
     }
 
     fn lane(&self, cargo: &Cargo, now: Duration) -> Lane {
-        let late = cargo.ballot.ledgers().filter(|ledger| self.late.bars(ledger, now)).collect();
+        let late = Vec::from_iter(cargo.ballot.ledgers().filter(|ledger| self.late.is_fresh(ledger, now)));
         match () {
             _ if bytes_of(cargo) > HEAVY_BYTES => Lane::Heavy(cargo.partition),
             _ if self.stragglers.bars(&cargo.partition, now) => Lane::Straggling(late),
+            _ if late.is_empty() && cargo.ballot.ledgers().any(|ledger| self.late.bars(&ledger, now)) => {
+                Lane::Probation
+            }
             _ => Lane::Usual(late),
         }
     }

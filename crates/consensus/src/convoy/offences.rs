@@ -42,6 +42,11 @@ impl<K: Ord> Offences<K> {
         self.0.get(offender).is_some_and(|offence| now < offence.at + offence.penalty)
     }
 
+    /// Whether it is probably still at it.
+    pub fn is_fresh(&self, offender: &K, now: Duration) -> bool {
+        self.0.get(offender).is_some_and(|offence| now < offence.at + LATE_FOR[0])
+    }
+
     pub fn sweep(&mut self, now: Duration) {
         self.0.retain(|_, offence| now < offence.at + offence.penalty + LATE_FOR[1]);
     }

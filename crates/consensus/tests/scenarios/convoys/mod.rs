@@ -116,6 +116,25 @@ fn a_dark_ledger_holds_up_others_only_for_a_moment_and_its_partitions_come_back(
 }
 
 #[test]
+fn ledgers_that_were_all_late_a_while_ago_share_their_convoys_again() {
+    let mut sea = Sea::new(Some(BEAT));
+    let shares = |sea: &mut Sea| {
+        sea.counts = Default::default();
+        sea.load(1_000, 10);
+        sea.counts.shares
+    };
+    let usual = shares(&mut sea);
+    for _ in 0..3 {
+        sea.meddler = Some(Box::new(|_, _, packet| !matches!(packet, Packet::Signal(Signal::Shares { .. }))));
+        sea.load(100, 10);
+        sea.meddler = None;
+        sea.load(2_400, 10);
+    }
+    let after = shares(&mut sea);
+    assert!(after < 2 * usual, "{usual} {after}");
+}
+
+#[test]
 fn blocks_that_share_a_convoy_with_a_dark_ledgers_are_listed_again() {
     let mut sea = Sea::new(Some(BEAT));
     let (network, since) = (sea.network.clone(), sea.now);
