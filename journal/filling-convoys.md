@@ -56,7 +56,30 @@ A leader that is no captain has no measure, and keeps the shortest beat.
 
 ## On a quiet machine
 
-[The manual](../docs/performance.md#many-ledgers) has a release build's runs: 300 a second all commit, with p99s of 518 to 759 and 793 to 984 ms, so the target's 450 and 700 are missed. These are single runs of 20 s at 300 a second with the `quick` profile,
+[The manual](../docs/performance.md#many-ledgers) has the last runs: 150 a second is prompt, and 300 all commit but miss the target's 450 and 700 ms.
+
+**Lanes were still the collapse.** A release build of bb2ce1c3 had these four rates in turn on each of three networks, for 15 s each, and 150 a second was the slowest:
+
+| Bundles a second | Popular | Rare | First-used | Cores in all |
+|--:|--:|--:|--:|--:|
+| 150 | 407 / 640 | 609 / 854 | 639 / 923 | 22 |
+| | 506 / 934 | 731 / 1,294 | 713 / 1,083 | 24 |
+| | 414 / 632 | 632 / 891 | 638 / 905 | 22 |
+| 200 | 333 / 664 | 561 / 967 | 545 / 987 | 20 |
+| | 309 / 433 | 519 / 674 | 523 / 706 | 19 |
+| | 344 / 535 | 572 / 767 | 553 / 797 | 21 |
+| 250 | 333 / 488 | 561 / 729 | 541 / 686 | 23 |
+| | 318 / 479 | 541 / 719 | 515 / 671 | 23 |
+| | 326 / 483 | 551 / 707 | 537 / 709 | 23 |
+| 300 | 364 / 759 | 611 / 984 | 575 / 1,169 | 24 |
+| | 340 / 518 | 573 / 793 | 556 / 1,097 | 24 |
+| | 343 / 594 | 581 / 924 | 535 / 1,198 | 24 |
+
+The first guess was a beat that oscillates. Letting it fall ten times more slowly gained nothing (popular medians of 434, 357 and 423 ms against 445, 520 and 314), and was undone. Five of those six runs had up to three times the shares at the same beat.
+Warming and stocking had made most ledgers late several times, each combination of late ledgers had its own convoy, and the handoff after a minute wiped that slate. Ledgers that haven't been late for 2 s now share one lane.
+That alone took 150 a second from 14 to 17 validators' cores to 13, and its popular p99 from 563 to 717 ms to 430. The price is that a ledger which is late again and again can hold up others that were late in the last minute.
+
+The runs that follow came before that, so most had such lanes. These are single runs of 20 s at 300 a second with the `quick` profile,
 each on a network that was under a minute old. The first column is acca1209. The second adds three things at once: a vote's log goes to the journal without a visit, sums leave before other convoys are executed, and aggregators have the fewest seats.
 
 | Beat | Committed; popular p50; p99 of a 1b's sync, ms | With those three | The busiest thread ran, and waited for a core, % |
@@ -65,7 +88,7 @@ each on a network that was under a minute old. The first column is acca1209. The
 | 48 ms | 224; 1,286; 532 | 280; 653; 31 | 66 to 78, 22 to 33 |
 | 72 ms | 242; 1,035; 347 | 284; 872; 26 | 79, 21 |
 
-So the sync's tail is gone, and the rate didn't move: **what stands in the way is the common worker of the busiest captain.** That host sits in seven of twelve ledgers. At 270 a second it took 0.64 of a core, where the next host's took 0.48:
+So the sync's tail is gone, and the rate didn't move. Without the lanes, the same thread runs for 67% of the time at 300 a second and waits for a core for 16 to 22%. **What stands in the way is the common worker of the busiest captain.** That host sits in seven of twelve ledgers. At 270 a second it took 0.64 of a core, where the next host's took 0.48:
 
 | Cores | For |
 |--:|---|

@@ -101,6 +101,27 @@ Both are prompt at 75 a second, and neither at 100. So the timing costs nothing 
 | 125 | 970b2166 | 460 to 743 / 1,517 to 4,727 | 706 to 958 / 1,690 to 5,411 | 25.6 to 26.1 |
 | | d3f85e15 | 531 to 720 / 1,938 to 2,865 | 809 to 1,046 / 2,427 to 3,762 | 25.6 to 26.2 |
 
+## Twelve ledgers with convoys
+
+This is the middle one of [the manual's](../docs/performance.md#many-ledgers) runs at 300 a second, of 1df05339. Popular bundles waited 378 / 803 ms and rare ones 622 / 1,200, on 25 cores. At the least prices that would be 234 / 297 and 409 / 472, on 5.2.
+The machine computed for 62% of the time, was in the kernel for 15, and waited for its disk for 3. Only these figures of the table were kept, so it lacks the spread over processes.
+
+| Stage, ms | p50 | p99 |
+|---|--:|--:|
+| Admitted at the gateway | 1.4 | 145 |
+| Or admitted and pulled | 170 | 575 |
+| Back in a block, which in a convoy is already decided | 382 | 798 |
+| - the leader's queue, which is mostly half a beat | 45 | 208 |
+| - block built and sent | 8.5 | 43 |
+| - taken up by a validator | 57 | 130 |
+| - executed, and 1b signed | 6.7 | 55 |
+| - 1b synced | 2.3 | 23 |
+| - polka, and 2a signed | 80 | 201 |
+| - 2a synced | 1.9 | 20 |
+
+The machine is busy, so each process needs less to do. The last ones are last for more work: the worker of the host in seven ledgers ran for 67% of the time and waited for a core for 16. The captains' handoff fell in the run, and its share of the tail wasn't measured.
+[Filling convoys](filling-convoys.md) has the profiles.
+
 ## The stages' design
 
 - A stage is timed on one process's clock, since machines' clocks agree only roughly. Only a block's way compares two. Following single bookings across machines would need an id in every message, and would tell validators more than they need.
