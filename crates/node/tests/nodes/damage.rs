@@ -180,6 +180,8 @@ fn crashed() -> (Cluster, [PathBuf; 4]) {
         kept.is_some()
     });
     cluster.book(GATEWAY, "a");
+    // A validator logs a decision only at the next list of tips, and the votes on `b` then sync that.
+    cluster.wait_booked(0, "a");
     cluster.book(GATEWAY, "b");
     cluster.stop(GATEWAY);
     let (live, copies) =
