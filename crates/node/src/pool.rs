@@ -1,10 +1,12 @@
-//! Threads for work that blocks. They come when there is some, and go when there is none.
+//! Threads for work that blocks, or that would hold up a worker. They come when there is some, and go when there is none.
 
 use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chimera_net::Waker;
 use chimera_types::PartitionId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tracing::Span;
@@ -33,6 +35,9 @@ pub(crate) struct Pools {
     pub chores: Pool,
     /// Verifying partners' handovers, of which a faulty one can make any number.
     pub partners: Pool,
+    /// Convoys' signatures, and apart from them their pairings, which take longer and are seldom awaited.
+    pub signers: Pool,
+    pub checkers: Pool,
 }
 
 impl Pools {
@@ -47,11 +52,14 @@ impl Pools {
             fetchers: pool("handovers", 8),
             chores: pool("chores", 8),
             partners: pool("partners", 1),
+            signers: pool("signer", *IN_LINE_MAX),
+            checkers: pool("checker", *IN_LINE_MAX),
         }
     }
 
     pub fn wait(&self) {
-        for Pool(pool) in [&self.openers, &self.fetchers, &self.urgent, &self.chores, &self.partners] {
+        let Pools { urgent, openers, fetchers, chores, partners, signers, checkers } = self;
+        for Pool(pool) in [openers, fetchers, urgent, chores, partners, signers, checkers] {
             pool.is_done.wait_while(&mut pool.state.lock(), |state| state.unfinished > 0);
         }
     }
@@ -83,6 +91,17 @@ impl Pool {
     /// An error or a panic ends the node.
     pub fn run(&self, task: impl FnOnce() -> Result<()> + Send + 'static) {
         self.run_for(None, task);
+    }
+
+    /// Runs a task whose result a worker looks for after each wait.
+    pub fn compute<T: Send + 'static>(&self, task: impl FnOnce() -> T + Send + 'static, worker: Waker) -> Receiver<T> {
+        let (sender, result) = sync_channel(1);
+        self.run(move || {
+            _ = sender.send(task());
+            worker.interrupt();
+            Ok(())
+        });
+        result
     }
 
     /// Whether any task has yet to begin.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chimera_consensus::convoy::{Convoys, Errands, Fleet, Signal, Signed};
+use chimera_consensus::convoy::{Checked, Convoys, Errands, Fleet, Signal, Signed, Signing};
 use chimera_inventory::Inventory;
 use chimera_node::Replica;
 use chimera_store::{Store, Ticket};
@@ -26,6 +26,7 @@ pub fn draw_beat(dice: &mut Dice, seed: u64) -> Option<Duration> {
 pub enum EngineInput {
     Signal(Identity, Box<Signal>),
     PeerDown(Identity),
+    Checked(Checked),
     Timer,
 }
 
@@ -99,6 +100,11 @@ impl World {
             EngineInput::PeerDown(peer) => {
                 self.processes[id].engine.iter_mut().for_each(|engine| engine.convoys.peer_down(peer))
             }
+            EngineInput::Checked(checked) => {
+                if let Some(engine) = &mut self.processes[id].engine {
+                    engine.convoys.on_checked(checked);
+                }
+            }
             EngineInput::Timer => {
                 let timer_at = self.processes[id].engine.as_mut().map(|engine| &mut engine.timer_at);
                 return timer_at
@@ -151,7 +157,7 @@ impl World {
         let Some(engine) = process.engine.as_mut().filter(|engine| engine.convoys.has_errands()) else {
             return Ok(Vec::new());
         };
-        let Errands { sends, signed, mut turns, conduct } = engine.convoys.errands();
+        let Errands { sends, signings, checks, mut turns, conduct } = engine.convoys.errands();
         let now = process.now(self.now);
         for (chain, conduct) in conduct {
             if let Some(host) = process.hosts.get_mut(&chain) {
@@ -161,13 +167,18 @@ impl World {
         }
         let mut ticket = |(partition, _): &(_, _)| Some(process.hosts.get_mut(partition)?.replica.disk_mut().ticket());
         let mut unsynced = Vec::new();
-        for signed in signed {
+        for signed in signings.into_iter().map(Signing::run) {
             turns.extend(signed.votes.iter().map(|(partition, _)| partition));
             unsynced
                 .push((signed.votes.iter().map(&mut ticket).collect::<Option<_>>().ok_or("no replica voted")?, signed));
         }
         unsynced.iter().for_each(|(_, signed): &(_, Signed)| self.endanger_a_list(id, signed.votes.len()));
         sends.into_iter().try_for_each(|(to, signal)| self.emit_signal(id, &to, signal))?;
+        for check in checks {
+            // Other inputs may come first, as on a node's other thread.
+            let done_at = self.now + self.dice.pick(&[0, 0, MS, 3 * MS, 20 * MS]);
+            self.schedule_sight(done_at, id, Sight::Engine(EngineInput::Checked(check.run())));
+        }
         let seats = Vec::from_iter(turns.into_iter().map(|partition| Seat { process: id, partition }));
         seats.iter().try_for_each(|&seat| self.visit_after_engine(seat))?;
         self.processes[id].engine.iter_mut().for_each(|engine| engine.unsynced.extend(unsynced.drain(..)));

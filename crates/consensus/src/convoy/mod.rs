@@ -19,12 +19,14 @@
 //! | `absences.rs` | the sets that a captain takes for dark |
 //! | `manifest.rs`, `route.rs` | a convoy's lists, each validator's slice of them, and its aggregator |
 //! | `voyage.rs` | a validator's votes on one convoy, and the quorums that it takes from it |
+//! | `arithmetic.rs` | its signatures and pairings, as jobs for other threads |
 //! | `summing.rs` | an aggregator's sums |
 //! | `scrutiny.rs` | an aggregator's votes, for evidence and for restarted voters |
 //! | `berths.rs` | what a peer can make an engine keep, and for which signals it pays |
 //! | `following.rs` | a follower's deliveries |
 
 mod absences;
+mod arithmetic;
 mod beat;
 mod berths;
 mod captain;
@@ -43,8 +45,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Hash, Identity, LedgerId, MacKeys, Network, PartitionId, Scheme, Secret, Vote};
+use chimera_types::{Application, Disk, Hash, Identity, LedgerId, MacKeys, Network, PartitionId, Scheme, Secret};
 
+pub use self::arithmetic::{Check, Checked, Signed, Signing};
 use self::berths::{Berths, EarlyShares};
 pub use self::berths::{CAPTAIN_BYTES_MAX, EARLY_BYTES_MAX, PRETENDER_BYTES_MAX};
 use self::captain::Captain;
@@ -56,6 +59,9 @@ pub use self::wire::*;
 use crate::durations::MARGIN_MAX;
 pub use crate::pacemaker::Conduct;
 use crate::{Now, Replica};
+
+/// Once a tick has executed so many blocks, their votes leave and new signals are read before the next convoy's turn.
+const BLOCKS_PER_TICK: usize = 16;
 
 /// A process's replicas.
 pub trait Fleet {
@@ -79,18 +85,12 @@ impl<A: Application, D: Disk> Fleet for BTreeMap<PartitionId, Replica<A, D>> {
 #[derive(Default)]
 pub struct Errands {
     pub sends: Vec<(Vec<Identity>, Signal)>,
-    pub signed: Vec<Signed>,
+    pub signings: Vec<Signing>,
+    pub checks: Vec<Check>,
     /// The replicas that have changed. Each needs a turn, though a tick only if it [wants one](Replica::wants_tick).
     pub turns: BTreeSet<PartitionId>,
     /// For [`Replica::on_conduct`] of the base chains that aren't in the fleet.
     pub conduct: Vec<(PartitionId, Conduct)>,
-}
-
-/// Signals that must wait until these partitions' replicas have had their outputs handled and their logs synced, and these
-/// votes are among their last votes.
-pub struct Signed {
-    pub votes: Vec<(PartitionId, Vote)>,
-    pub sends: Vec<(Identity, Signal)>,
 }
 
 impl Errands {
@@ -118,7 +118,7 @@ impl Keyring {
 /// What all of a process's convoys share.
 struct Own {
     network: Arc<Network>,
-    secret: Secret,
+    secret: Arc<Secret>,
     me: Identity,
     nonce: Hash,
     beat: Duration,
@@ -178,7 +178,8 @@ impl Convoys {
             trips.max().map_or(crate::Timing::default().timeout / 4, |&ms| Duration::from_millis(ms.into()));
         let (me, keys) =
             (secret.identity(), Keyring { scheme: network.scheme(), secret: secret.clone(), keys: BTreeMap::new() });
-        let own = Own { network, secret, me, nonce, beat, round_trip_max, keys, faulty: BTreeSet::new() };
+        let own =
+            Own { network, secret: secret.into(), me, nonce, beat, round_trip_max, keys, faulty: BTreeSet::new() };
         let (reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands) = Default::default();
         Convoys { own, reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands }
     }
@@ -260,9 +261,20 @@ impl Convoys {
     /// Like [`Convoys::receive`], but it leaves none of the signal's work to the next tick.
     pub fn receive_at_once(&mut self, fleet: &mut impl Fleet, from: Identity, signal: Signal, now: Now) {
         let others = std::mem::take(&mut self.stirred);
+        let earlier_checks = self.errands.checks.len();
         self.receive(fleet, from, signal, now);
-        self.advance_stirred(fleet, now);
+        while !self.stirred.is_empty() {
+            self.advance_stirred(fleet, now);
+            self.errands.checks.split_off(earlier_checks).into_iter().for_each(|check| self.on_checked(check.run()));
+        }
         self.stirred = others;
+    }
+
+    pub fn on_checked(&mut self, Checked { convoy, kind, verdicts }: Checked) {
+        if let Some(voyage) = self.voyages.get_mut(&convoy) {
+            voyage.on_verdicts(kind, verdicts, &mut self.errands);
+            self.stirred.insert(convoy);
+        }
     }
 
     fn on_slice(&mut self, fleet: &mut impl Fleet, from: Identity, slice: Slice, now: Now) {
@@ -354,11 +366,19 @@ impl Convoys {
 
     fn advance_stirred(&mut self, fleet: &mut impl Fleet, now: Now) {
         let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
-        let stirred = std::mem::take(&mut self.stirred);
-        if !stirred.is_empty() {
-            self.awaited.retain(|(_, id)| !stirred.contains(id) && self.voyages.contains_key(id));
+        self.stirred.retain(|id| self.voyages.contains_key(id));
+        let (mut oldest_first, mut blocks) = (Vec::from_iter(self.stirred.iter().copied()), 0);
+        oldest_first.sort_by_key(|id| self.voyages[id].arrived_at);
+        oldest_first.retain(|id| {
+            let more = self.voyages[id].unloaded();
+            let has_turn = more == 0 || blocks < BLOCKS_PER_TICK;
+            blocks += more;
+            has_turn && self.stirred.remove(id)
+        });
+        if !oldest_first.is_empty() {
+            self.awaited.retain(|(_, id)| !oldest_first.contains(id) && self.voyages.contains_key(id));
         }
-        for id in stirred {
+        for id in oldest_first {
             let Some(voyage) = self.voyages.get_mut(&id) else { continue };
             self.scrutiny.relay(turn, voyage, &mut self.early);
             voyage.advance(turn);
@@ -369,8 +389,8 @@ impl Convoys {
     }
 
     pub fn has_errands(&self) -> bool {
-        let Errands { sends, signed, turns, conduct } = &self.errands;
-        !(sends.is_empty() && signed.is_empty() && turns.is_empty() && conduct.is_empty())
+        let Errands { sends, signings, checks, turns, conduct } = &self.errands;
+        !(sends.is_empty() && signings.is_empty() && checks.is_empty() && turns.is_empty() && conduct.is_empty())
     }
 
     pub fn errands(&mut self) -> Errands {

@@ -4,18 +4,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chimera_types::{Claimed, Hash, Identity, Kind, Mac, PartitionId, SetId, Signers, Vote};
+use chimera_types::{Identity, Kind, Mac, PartitionId, Place, SetId, Signers};
 
+use super::arithmetic::{Check, OwnList, Signing, claim};
 use super::manifest::Manifest;
 use super::route::Route;
 use super::summing::Summing;
-use super::wire::{ListShare, Parcel, Signal, Sum};
-use super::{Fleet, Own, Signed, Turn};
+use super::wire::{Parcel, Signal, Sum};
+use super::{Errands, Fleet, Own, Turn};
 use crate::durations::PARTIAL_DELAY;
-use crate::placement::Placement;
 use crate::replica::Need;
 use crate::safety::certs::Attested;
-use crate::safety::listed::{Listed, sign_list};
+use crate::safety::listed::{CastList, Listed};
+
+#[derive(PartialEq)]
+enum Pairing {
+    None,
+    Running,
+    Done,
+}
 
 /// A sum, and what this validator has found of it.
 struct Heard {
@@ -23,7 +30,13 @@ struct Heard {
     sum: Sum,
     mac: Option<Mac>,
     attested: Option<Attested>,
-    is_paired: bool,
+    pairing: Pairing,
+}
+
+impl Heard {
+    fn is_spoiled(&self) -> bool {
+        self.pairing == Pairing::Done && self.attested.is_none()
+    }
 }
 
 /// One kind of vote.
@@ -81,6 +94,11 @@ impl Voyage {
         Duration::from_millis(self.manifest.head.patience_ms.into())
     }
 
+    /// How many of its blocks no replica has taken.
+    pub fn unloaded(&self) -> usize {
+        self.is_loaded.iter().filter(|is_loaded| !**is_loaded).count()
+    }
+
     pub fn ends_at(&self) -> Duration {
         self.arrived_at + 3 * self.patience()
     }
@@ -122,15 +140,16 @@ impl Voyage {
         }
     }
 
-    /// A later sum replaces one that was spoiled.
+    /// A later sum replaces one that was spoiled, which another validator may have found out sooner.
     pub fn on_sums(&mut self, from: Identity, kind: Kind, sums: &[(Sum, Option<Mac>)]) {
         let is_aggregator = self.manifest.head.aggregators.contains(&from);
         let Some(round) = self.rounds.iter_mut().find(|round| round.kind == kind && is_aggregator) else { return };
         for (sum, mac) in sums.iter().cloned() {
             let Some(list) = self.manifest.lists.get(&sum.set) else { continue };
-            if round.sums.get(&sum.set).is_none_or(|old| old.from == from && old.is_paired && old.attested.is_none()) {
+            let is_doubted = |old: &Heard| old.is_spoiled() || (old.pairing == Pairing::Running && old.sum != sum);
+            if round.sums.get(&sum.set).is_none_or(|old| old.from == from && is_doubted(old)) {
                 list.leaves.iter().for_each(|&leaf| round.is_handed[leaf] = false);
-                round.sums.insert(sum.set, Heard { from, sum, mac, attested: None, is_paired: false });
+                round.sums.insert(sum.set, Heard { from, sum, mac, attested: None, pairing: Pairing::None });
             }
         }
     }
@@ -205,8 +224,7 @@ impl Voyage {
             *cast = turn.fleet.visit(cargo.partition, |replica| replica.cast_on(cargo, kind)).flatten();
         }
         let Some(route) = Route::of(manifest, &turn.own.network) else { return };
-        let (mut shares, mut votes, mut lacks) =
-            (vec![Vec::new(); manifest.head.aggregators.len()], BTreeMap::new(), Vec::new());
+        let (mut lists, mut votes, mut lacks) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (&set, list) in manifest.lists.iter().filter(|(_, list)| list.is_whole()) {
             if signed.contains(&set)
                 || list.roster.as_ref().is_none_or(|it| it.committee.index_of(&turn.own.me).is_none())
@@ -220,30 +238,24 @@ impl Voyage {
                 lacks.push((set, uncast));
                 continue;
             };
-            let (digest, share) = sign_list(turn.own.scheme(), &turn.own.secret, &leaves);
+            let cast = CastList::new(&leaves);
             signed.insert(set);
             for (&leaf, place) in list.leaves.iter().zip(&list.places) {
                 // A vote that is alone in its list lacks the salt, by which a driver can check the others.
                 let cargo = &manifest.cargo[leaf];
-                if votes.get(&cargo.partition).is_none_or(|vote: &Vote| vote.place.is_none()) {
-                    votes.insert(cargo.partition, Vote::listed(cargo.statement(kind), share, place.clone()));
+                if votes.get(&cargo.partition).is_none_or(|(.., place): &(_, _, Place)| place.path.is_empty()) {
+                    votes.insert(cargo.partition, (cargo.statement(kind), lists.len(), place.clone()));
                 }
             }
             let audiences = if kind == Kind::OneB { route.audiences(set) } else { Vec::new() };
-            for (place, shares) in shares.iter_mut().enumerate() {
-                let mac = |peer| turn.own.keys.with(peer).map_or(Mac::default(), |keys| keys.make(&digest));
-                shares.push(ListShare {
-                    set,
-                    digest,
-                    share,
-                    macs: audiences.get(place).into_iter().flatten().map(mac).collect(),
-                });
-            }
+            let mut mac = |peer| turn.own.keys.with(peer).map_or(Mac::default(), |keys| keys.make(&cast.digest()));
+            let macs = audiences.iter().map(|audience| audience.iter().map(&mut mac).collect()).collect();
+            lists.push(OwnList { set, cast, macs });
         }
-        if !votes.is_empty() {
-            let signals = shares.into_iter().map(|shares| Signal::Shares { convoy, kind, shares });
-            let sends = manifest.head.aggregators.iter().copied().zip(signals).collect();
-            turn.errands.signed.push(Signed { votes: votes.into_iter().collect(), sends });
+        if !lists.is_empty() {
+            let (signer, aggregators) =
+                ((turn.own.scheme(), turn.own.secret.clone()), manifest.head.aggregators.clone());
+            turn.errands.signings.push(Signing { signer, convoy, kind, aggregators, lists, votes });
         }
         if report_at.take_if(|at| turn.now.monotonic >= *at).is_some() && !lacks.is_empty() {
             turn.errands.send([convoy.captain], Signal::Lacks { convoy, kind, lists: lacks });
@@ -260,14 +272,15 @@ impl Voyage {
             let need = self.has_sums(round, leaf).then(need).flatten();
             ready.extend(need.filter(|need| *need != Need::Block).map(|need| (leaf, need)));
         }
-        for &(leaf, need) in &ready {
+        ready.retain(|&(leaf, need)| {
             let sets = self.manifest.cargo[leaf].ballot.sets.clone();
-            if need == Need::Pairing
-                || (need == Need::Codes && !sets.iter().all(|&set| self.believe(turn.own, round, set)))
-            {
-                unproven.extend(sets);
-            }
-        }
+            let needs_pairing = need == Need::Pairing
+                || (need == Need::Codes && !sets.iter().all(|&set| self.believe(turn.own, round, set)));
+            let is_open = |set: &&SetId| needs_pairing && self.rounds[round].sums[set].pairing != Pairing::Done;
+            let open = Vec::from_iter(sets.iter().filter(is_open).copied());
+            unproven.extend(&open);
+            open.is_empty()
+        });
         self.pair(turn, round, unproven);
         let (Round { sums, is_handed, .. }, now) = (&mut self.rounds[round], turn.now);
         let mut deliveries = BTreeMap::<_, Vec<Parcel>>::new();
@@ -294,27 +307,32 @@ impl Voyage {
         let (Round { kind, sums, .. }, list) = (&mut self.rounds[round], &self.manifest.lists[&set]);
         let (Some(heard), Some(roster)) = (sums.get_mut(&set), &list.roster) else { return false };
         if let Some(mac) = heard.mac.take() {
-            let claimed = claim(roster, list.digest(*kind), &heard.sum);
+            let claimed = claim(&roster.committee, list.digest(*kind), &heard.sum);
             heard.attested = heard.attested.take().or(Attested::by_codes(claimed, mac, |peer| own.keys.with(peer)));
         }
         heard.attested.is_some()
     }
 
-    /// Verifies these lists' sums together, each at most once.
+    /// Has these lists' sums verified together, each at most once.
     fn pair(&mut self, turn: &mut Turn<impl Fleet>, round: usize, sets: BTreeSet<SetId>) {
         let (Round { kind, sums, .. }, Manifest { head, lists, .. }) = (&mut self.rounds[round], &self.manifest);
-        let open = sums.iter_mut().filter(|(set, heard)| sets.contains(set) && !heard.is_paired);
-        let mut open = Vec::from_iter(open.filter_map(|(set, heard)| Some((lists[set].roster.as_ref()?, heard))));
-        let claims = open.iter().map(|(roster, heard)| claim(roster, lists[&heard.sum.set].digest(*kind), &heard.sum));
-        let verdicts = Attested::by_pairing(&Vec::from_iter(claims));
-        for ((_, heard), attested) in open.iter_mut().zip(verdicts) {
-            (heard.attested, heard.is_paired, heard.mac) = (attested, true, None);
-            let spoiled = Signal::Spoiled { convoy: head.id, kind: *kind, set: heard.sum.set };
-            turn.errands.send(heard.attested.is_none().then_some(heard.from), spoiled);
+        let mut open = Vec::new();
+        for (set, heard) in sums.iter_mut().filter(|(set, it)| sets.contains(set) && it.pairing == Pairing::None) {
+            if let Some(roster) = &lists[set].roster {
+                heard.pairing = Pairing::Running;
+                open.push((roster.committee.clone(), lists[set].digest(*kind), heard.sum.clone()));
+            }
+        }
+        turn.errands.checks.extend((!open.is_empty()).then_some(Check { convoy: head.id, kind: *kind, sums: open }));
+    }
+
+    pub fn on_verdicts(&mut self, kind: Kind, verdicts: Vec<(Sum, Option<Attested>)>, errands: &mut Errands) {
+        let Some(round) = self.rounds.iter_mut().find(|round| round.kind == kind) else { return };
+        for (sum, attested) in verdicts {
+            let Some(heard) = round.sums.get_mut(&sum.set).filter(|heard| heard.sum == sum) else { continue };
+            (heard.attested, heard.pairing, heard.mac) = (attested, Pairing::Done, None);
+            let spoiled = Signal::Spoiled { convoy: self.manifest.head.id, kind, set: sum.set };
+            errands.send(heard.is_spoiled().then_some(heard.from), spoiled);
         }
     }
-}
-
-fn claim<'a>(roster: &'a Placement, digest: Hash, sum: &'a Sum) -> Claimed<'a> {
-    Claimed { committee: &roster.committee, digest, signers: &sum.signers, signature: sum.signature }
 }

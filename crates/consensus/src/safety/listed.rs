@@ -20,12 +20,24 @@ impl Listed {
     }
 }
 
-/// Returns the digest and its signature. The log of each partition must be synced before that leaves. (Rule 4.)
-pub(crate) fn sign_list(scheme: Scheme, secret: &Secret, votes: &[(&Listed, VoteSalt)]) -> (Hash, Share) {
-    let leaf = |(vote, salt): &(&Listed, VoteSalt)| vote.statement.leaf(vote.domain, vote.partition, *salt);
-    let list = List::new(votes.iter().map(leaf).collect()).expect("a list has been checked before its votes are cast");
-    let (first, salt) = votes[0];
-    assert!(votes.iter().all(|(vote, _)| vote.statement.kind == first.statement.kind), "a leaf leaves out its kind");
-    let digest = list.place(0, salt).digest(&first.statement, first.domain, first.partition);
-    (digest, secret.share(scheme, &digest))
+/// The digest of a list whose leaves have all been cast.
+pub(crate) struct CastList(Hash);
+
+impl CastList {
+    pub fn new(votes: &[(&Listed, VoteSalt)]) -> CastList {
+        let leaf = |(vote, salt): &(&Listed, VoteSalt)| vote.statement.leaf(vote.domain, vote.partition, *salt);
+        let list = List::new(votes.iter().map(leaf).collect()).expect("a list is checked before its votes are cast");
+        let (first, salt) = votes[0];
+        assert!(votes.iter().all(|(it, _)| it.statement.kind == first.statement.kind), "a leaf leaves out its kind");
+        CastList(list.place(0, salt).digest(&first.statement, first.domain, first.partition))
+    }
+
+    pub fn digest(&self) -> Hash {
+        self.0
+    }
+
+    /// The log of each partition must be synced before this leaves. (Rule 4.)
+    pub fn sign(&self, scheme: Scheme, secret: &Secret) -> Share {
+        secret.share(scheme, &self.0)
+    }
 }

@@ -389,9 +389,12 @@ impl Crowd {
         let received = inbox.len();
         inbox.drain(..).for_each(|(from, it)| convoys.receive(&mut Seats(seats), self.identities[from], it, clock));
         convoys.tick(&mut Seats(seats), clock);
-        let (errands, work) = (convoys.errands(), take_simulated_work());
+        let errands = convoys.errands();
+        let signed = Vec::from_iter(errands.signings.into_iter().map(|signing| signing.run()));
+        errands.checks.into_iter().for_each(|check| convoys.on_checked(check.run()));
+        let work = take_simulated_work();
         let unsigned = errands.sends.iter().flat_map(|(to, signal)| to.iter().map(|peer| (*peer, signal.clone())));
-        let sends = Vec::from_iter(unsigned.chain(errands.signed.into_iter().flat_map(|signed| signed.sends)));
+        let sends = Vec::from_iter(unsigned.chain(signed.into_iter().flat_map(|signed| signed.sends)));
         let spent = TURN_COST * (1 + errands.turns.len() as u32)
             + MESSAGE_COST * (received + sends.len()) as u32
             + SIGNATURE_COST * (work.shares + work.pairings) as u32;

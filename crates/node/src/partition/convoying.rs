@@ -6,7 +6,7 @@ use anyhow::Result;
 use chimera_consensus::convoy::Cargo;
 use chimera_inventory::ColdStorage;
 use chimera_store::Ticket;
-use chimera_types::Vote;
+use chimera_types::{Statement, Vote};
 
 use super::Partition;
 use crate::stages::Step;
@@ -56,11 +56,7 @@ impl<H: Hook> Partition<H> {
 
     /// Hands a listed vote's log to the journal at once, since a whole list waits for it. Returns the ticket for that, and
     /// when the next visit is due. `None` if the disk withholds a record.
-    pub fn sync_vote(
-        &mut self,
-        Vote { statement, .. }: &Vote,
-        tools: &mut Tools,
-    ) -> Result<Option<(Ticket, Option<Instant>)>> {
+    pub fn sync_vote(&mut self, statement: &Statement, tools: &mut Tools) -> Result<Option<(Ticket, Option<Instant>)>> {
         let (span, replica) = (self.span.clone(), &mut *self.replica.lock_arc());
         self.stopwatch.note(replica.block(&statement.block).map(|block| Step::Executed(block)));
         self.stopwatch.note(Some(Step::Signed(statement)));

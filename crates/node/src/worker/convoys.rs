@@ -3,12 +3,13 @@
 //! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use chimera_consensus::BEAT;
-use chimera_consensus::convoy::{Conduct, Convoys, Fleet, Signal, Signed, Slice};
+use chimera_consensus::convoy::{Checked, Conduct, Convoys, Fleet, Signal, Signed, Slice};
 use chimera_inventory::Inventory;
 use chimera_store::{Store, Ticket};
 use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
@@ -55,9 +56,17 @@ impl Harbor {
 /// What waits between the engine's ticks.
 #[derive(Default)]
 pub(super) struct Quay {
-    /// Each with the tickets of its partitions' logs.
-    unsynced: Vec<(Vec<Ticket>, Signed)>,
+    votes: Vec<Votes>,
+    checks: Vec<Receiver<Checked>>,
     own_signals: Vec<Signal>,
+}
+
+/// They leave once they are both signed and synced.
+struct Votes {
+    signed: Receiver<Signed>,
+    partitions: Vec<PartitionId>,
+    /// The tickets of the logs that aren't known to be synced.
+    unsynced: Vec<(PartitionId, Ticket)>,
 }
 
 struct Residents<'a, H: Hook>(&'a mut BTreeMap<PartitionId, Resident<H>>);
@@ -116,7 +125,7 @@ impl<H: Hook> Worker<H> {
     /// A stopped partition's tickets are of another store than its next opening has.
     pub(super) fn drop_from_convoys(&mut self, id: PartitionId) {
         self.tools.convoys.iter_mut().for_each(|convoys| convoys.forget(id));
-        self.quay.unsynced.retain(|(_, signed)| signed.votes.iter().all(|(of, _)| *of != id));
+        self.quay.votes.retain(|votes| !votes.partitions.contains(&id));
     }
 
     pub(super) fn convoys_due(&self) -> Option<Instant> {
@@ -132,6 +141,7 @@ impl<H: Hook> Worker<H> {
         let (Some(convoys), now) = (&mut self.tools.convoys, read_clocks(self.launcher.harbor.started)) else {
             return Ok(());
         };
+        self.quay.checks.retain(|check| check.try_recv().map(|checked| convoys.on_checked(checked)).is_err());
         let fleet = &mut Residents(&mut self.residents);
         for signal in self.quay.own_signals.drain(..) {
             convoys.receive(fleet, self.launcher.shared.identity, signal, now);
@@ -155,18 +165,23 @@ impl<H: Hook> Worker<H> {
             self.launcher.bell(chain).inspect(Bell::ring);
         }
         let now = Instant::now();
-        for signed in errands.signed {
-            let mut tickets = Vec::new();
-            for (id, vote) in &signed.votes {
+        let (pools, waker) = (&self.launcher.pools, &self.calls.waker);
+        let checks = errands.checks.into_iter().map(|check| pools.checkers.compute(|| check.run(), waker.clone()));
+        self.quay.checks.extend(checks);
+        for signing in errands.signings {
+            let casts = Vec::from_iter(signing.votes().map(|(id, statement)| (id, statement.clone())));
+            let signed = self.launcher.pools.signers.compute(|| signing.run(), self.calls.waker.clone());
+            let mut unsynced = Vec::new();
+            for (id, statement) in &casts {
                 let Some(resident) = self.residents.get_mut(id) else { break };
-                let Some((ticket, due)) = resident.partition.sync_vote(vote, &mut self.tools)? else { break };
-                tickets.push(ticket);
+                let Some((ticket, due)) = resident.partition.sync_vote(statement, &mut self.tools)? else { break };
+                unsynced.push((*id, ticket));
                 errands.turns.remove(id);
                 self.schedule(*id, due);
                 self.stir(*id, now);
             }
-            if tickets.len() == signed.votes.len() {
-                self.quay.unsynced.push((tickets, signed));
+            if unsynced.len() == casts.len() {
+                self.quay.votes.push(Votes { signed, partitions: casts.iter().map(|(id, _)| *id).collect(), unsynced });
             }
         }
         errands.turns.into_iter().for_each(|id| self.call(id, None));
@@ -180,17 +195,18 @@ impl<H: Hook> Worker<H> {
 
     /// Sends the signatures whose votes are all synced.
     fn release_signed(&mut self) -> Result<()> {
-        let is_synced = |(tickets, signed): &mut (Vec<Ticket>, Signed)| {
-            signed.votes.iter().zip(tickets).all(|((id, _), ticket)| self.residents[id].partition.is_synced(*ticket))
-        };
-        let ready = Vec::from_iter(self.quay.unsynced.extract_if(.., is_synced));
-        for (_, Signed { votes, sends }) in ready {
+        let mut ready = Vec::new();
+        self.quay.votes.retain_mut(|Votes { signed, unsynced, .. }| {
+            while unsynced.pop_if(|(id, ticket)| self.residents[id].partition.is_synced(*ticket)).is_some() {}
+            !(unsynced.is_empty() && signed.try_recv().map(|signed| ready.push(signed)).is_ok())
+        });
+        for Signed { votes, sends } in ready {
             for (id, vote) in &votes {
                 self.residents.get_mut(id).into_iter().try_for_each(|resident| resident.partition.note_vote(vote))?;
             }
             sends.into_iter().for_each(|(to, signal)| self.send_signal(vec![to], signal));
-            self.tools.links.flush();
         }
+        self.tools.links.flush();
         Ok(())
     }
 

@@ -376,10 +376,11 @@ impl Sea {
             if convoys.deadline() <= self.now {
                 convoys.tick(&mut process.replicas, now);
             }
-            let errands = convoys.errands();
+            let mut errands = convoys.errands();
+            errands.checks.drain(..).for_each(|check| convoys.on_checked(check.run()));
             errands.sends.into_iter().for_each(|(to, signal)| self.post_to(index, to, Packet::Signal(signal)));
             errands.turns.into_iter().for_each(|id| self.turn(index, &mut process, id, false));
-            for Signed { votes, sends } in errands.signed {
+            for Signed { votes, sends } in errands.signings.into_iter().map(|signing| signing.run()) {
                 votes.iter().for_each(|(id, vote)| self.judge(index, process.replicas[id].sets(), vote));
                 sends.into_iter().for_each(|(to, signal)| self.post_to(index, [to], Packet::Signal(signal)));
             }
