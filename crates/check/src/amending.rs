@@ -200,13 +200,6 @@ fn check_marks(writes: &[Write], report: &mut Report) {
         let named = write.op.booking.as_deref().or(write.op.replaces.as_deref());
         let booking = named.and_then(|key| bookings.get(&(write.chain, key))).map(|&number| &writes[number]);
         let Some((booking, outcome)) = booking.zip(write.outcome) else { continue };
-        let was_there = |&leg: &usize| {
-            let is_cancelled = |losses: &crate::keys::Losses| {
-                let earlier = losses.known.iter().filter(|(at, ..)| *at < write.place);
-                losses.doubt_ms.is_some() || earlier.into_iter().any(|(_, legs, _)| legs.0 >> leg.min(63) & 1 == 1)
-            };
-            !booking.losses.as_deref().is_some_and(is_cancelled) && write.known_ms < booking.leg_revoked_ms(leg)[0]
-        };
         let marks = |leg| notes(writes, (booking, leg), write.place, write.known_ms).marks;
         let mut legs = crate::keeping::given_up(write, booking);
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
@@ -219,8 +212,7 @@ fn check_marks(writes: &[Write], report: &mut Report) {
                 // A mark stops no change of suppliers that is under way.
                 let is_late =
                     |leg| write.op.is_finish && of_leg(writes, booking, leg).any(|own| write.sent_ms <= own.known_ms);
-                legs.filter(was_there)
-                    .filter(|&leg| is_permanent(leg) && !is_late(leg))
+                legs.filter(|&leg| booking.surely_has(leg, write) && is_permanent(leg) && !is_late(leg))
                     .all(|leg| marks(leg).contains(&None))
             }
             _ => continue,

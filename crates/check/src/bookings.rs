@@ -537,10 +537,12 @@ fn check_holds(read: &Read, booking: &Booking, ledger: Option<Name>, write: &Wri
         && write.op.has_terms(booking.terms.map(Name::as_str));
     // A hold ends with any of its legs.
     let standing = if booking.state.as_str() == "held" { &outcome.holds } else { &booking.holds };
-    if read.is_latest && write.op.revokes_by_leg() {
-        let outlives = standing.iter().any(|hold| write.leg_revoked_ms(hold.leg)[1] < read.sent_ms);
+    if read.is_latest && write.losses.is_some() {
+        // Its account reads it as pending while a change is open.
+        let outlives = standing.iter().any(|hold| write.leg_revoked_ms(hold.leg)[1] < read.sent_ms)
+            || (ledger.is_none() && write.is_doomed_by(read.sent_ms));
         report.require(Promise::OperatorControl, !outlives, read.line, || {
-            format!("booking {:?} is read with a leg whose revocation was answered before", write.op.key)
+            format!("booking {:?} is read with a leg that an earlier revocation has to end", write.op.key)
         });
     }
     let keeps_its_deadline =

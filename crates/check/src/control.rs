@@ -7,7 +7,7 @@ use crate::bookings::Fates;
 use crate::changing::MARGIN_MS;
 use crate::json::{Hold, Kind, Offer, Request, Units, Wanted};
 use crate::keeping;
-use crate::keys::{Write, bookings_by_key};
+use crate::keys::{Place, Write, bookings_by_key};
 use crate::name::Name;
 use crate::placement::held_until_ms;
 use crate::report::{Promise, Report};
@@ -100,6 +100,20 @@ pub fn check(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     }
 }
 
+/// For each pool that a leg was sold with, every deadline for cancelling that it may have had just before this place.
+pub fn deadlines_of<'h>(
+    writes: &[Write<'h>],
+    rules: &Rulebook,
+    (booking, leg): (&Write<'h>, usize),
+    (place, known_ms): (Place, f64),
+) -> impl Iterator<Item = Vec<Option<u64>>> + use<> {
+    let Notes { may_be_waived, may_bind, .. } = amending::notes(writes, (booking, leg), place, known_ms);
+    let pools = keeping::deadlines(writes, rules, booking, leg).unwrap_or_else(|| vec![vec![None, Some(0)]]);
+    pools
+        .into_iter()
+        .map(move |sold| sold.into_iter().filter(|_| may_bind).chain(may_be_waived.then_some(None)).collect())
+}
+
 /// A booking that is no hold gives up a leg only before the deadline that it was made under, and is held to no other.
 fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
     let bookings = bookings_by_key(writes);
@@ -115,21 +129,20 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         };
         let now_ms = now_ms + if write.op.op == Kind::Intent { MARGIN_MS } else { 0 };
         let is_past = |until_ms: Option<u64>| until_ms.is_some_and(|until_ms| until_ms <= now_ms);
-        let is_released = |leg: &usize| !write.op.is_finish || outcome.released.iter().any(|hold| hold.leg == *leg);
-        let mut deadlines = keeping::given_up(write, booking).filter(is_released).flat_map(|leg| {
-            let Notes { may_be_waived, may_bind, .. } =
-                amending::notes(writes, (booking, leg), write.place, write.known_ms);
-            let pools = keeping::deadlines(writes, rules, booking, leg).unwrap_or_else(|| vec![vec![None, Some(0)]]);
-            let possible = move |sold: Vec<Option<u64>>| {
-                sold.into_iter().filter(move |_| may_bind).chain(may_be_waived.then_some(None))
-            };
-            pools.into_iter().map(move |sold| Vec::from_iter(possible(sold).map(is_past)))
-        });
+        let may_be_past = |leg| {
+            deadlines_of(writes, rules, (booking, leg), (write.place, write.known_ms))
+                .map(|own| own.into_iter().map(is_past))
+        };
+        let was_there = |leg: &usize| match write.op.is_finish {
+            true => outcome.released.iter().any(|hold| hold.leg == *leg),
+            false => booking.surely_has(*leg, write),
+        };
+        let legs = keeping::given_up(write, booking);
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
         let is_right = match outcome.reason() {
-            "cancel_until_ms" => deadlines.any(|possible| possible.contains(&true)),
-            _ if releases && booking.op.hold_ms.is_none() && (booking.losses.is_none() || write.op.is_finish) => {
-                deadlines.all(|possible| possible.contains(&false))
+            "cancel_until_ms" => legs.flat_map(may_be_past).flatten().any(|is_past| is_past),
+            _ if releases && booking.op.hold_ms.is_none() => {
+                legs.filter(was_there).flat_map(may_be_past).all(|mut possible| possible.any(|is_past| !is_past))
             }
             _ => continue,
         };

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use crate::amending::Amendments;
+use crate::changing::Intent;
 use crate::history::{Attempt, History, Reply};
 use crate::json::{Chain, Hold, Kind, Outcome, Request, Status};
 use crate::name::Name;
@@ -50,7 +51,11 @@ impl Legs {
     }
 
     pub fn has(self, hold: &Hold) -> bool {
-        self.0 >> hold.leg.min(63) & 1 == 1
+        self.has_leg(hold.leg)
+    }
+
+    pub fn has_leg(self, leg: usize) -> bool {
+        self.0 >> leg.min(63) & 1 == 1
     }
 }
 
@@ -63,8 +68,8 @@ pub struct Losses {
     pub doubt_ms: Option<f64>,
     /// By leg, if they are revoked singly: the times of [`Write::revoked_ms`].
     pub revoked_ms: Vec<[f64; 2]>,
-    /// Those that a change of suppliers was to release. A revocation may take them alone meanwhile.
-    pub going: Legs,
+    /// When a revocation was answered that ends the booking as soon as no change of suppliers is open.
+    pub doomed_ms: Option<f64>,
 }
 
 impl Losses {
@@ -112,6 +117,8 @@ pub struct Write<'h> {
     pub losses: Option<Box<Losses>>,
     pub amendments: Option<Box<Amendments<'h>>>,
     pub extensions: Vec<Extension>,
+    /// For a booking: the changes of suppliers that may have been open on it.
+    pub intents: Vec<Intent>,
     /// For an amendment: its booking, if the history has that.
     pub amends: Option<usize>,
     /// The same for a booking that keeps legs.
@@ -154,6 +161,20 @@ impl<'h> Write<'h> {
     pub fn may_have_lost(&self, hold: &Hold, by_ms: f64) -> bool {
         let [may_ms, _] = self.leg_revoked_ms(hold.leg);
         may_ms.is_finite() && may_ms <= by_ms
+    }
+
+    /// See [`Losses::doomed_ms`].
+    pub fn is_doomed_by(&self, time_ms: f64) -> bool {
+        self.losses.as_ref().and_then(|losses| losses.doomed_ms).is_some_and(|doomed_ms| doomed_ms < time_ms)
+    }
+
+    /// Whether no cancel and no revocation can have taken this leg alone before another write.
+    pub fn surely_has(&self, leg: usize, before: &Write) -> bool {
+        let may_be_cancelled = |losses: &Losses| {
+            losses.doubt_ms.is_some_and(|doubt_ms| doubt_ms <= before.known_ms)
+                || losses.known.iter().any(|(at, legs, _)| *at < before.place && legs.has_leg(leg))
+        };
+        !self.losses.as_deref().is_some_and(may_be_cancelled) && before.known_ms < self.leg_revoked_ms(leg)[0]
     }
 
     /// What it took, if it is committed.
@@ -261,6 +282,7 @@ fn unanswered<'h>(first: &'h Attempt, attempts: &[&'h Attempt]) -> Write<'h> {
         losses: None,
         amendments: None,
         extensions: Vec::new(),
+        intents: Vec::new(),
         amends: None,
         kept_from: None,
         is_partial: false,

@@ -47,7 +47,7 @@ pub use stock::{Inventory, Scope};
 pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     let mut report = Report::new(history);
     let mut writes = keys::merge_attempts(history, &mut report);
-    changing::mark(&mut writes);
+    changing::mark(history, &mut writes);
     partial::mark(&mut writes, &mut report);
     amending::mark(&mut writes);
     revocations::mark(&mut writes);
@@ -68,7 +68,7 @@ pub fn check(history: &History, inventory: &Inventory, scope: Scope) -> Report {
     expiry::check(&writes, &glimpses, &mut report);
     expiry::check_replacements(&writes, &rules, &mut report);
     let fates = bookings::follow(history, &writes, &expiries, &mut report);
-    changing::check(history, &writes, &fates, &mut report);
+    changing::check(history, &writes, &fates, &rules, &mut report);
     refusals::check(&writes, &mut report);
     control::check_across_partitions(&writes, &fates, &origins, &rules, &mut report);
     report.absorb(sharing::check(history, &writes, &fates, &origins, &rules));

@@ -38,22 +38,24 @@ pub fn mark(writes: &mut [Write], report: &mut Report) {
         };
         let (all, named) = (Legs::of(0..writes[booking].op.legs.len() as u64), Legs::named_by(op));
         let named = if op.is_finish { Legs(named.0 & all.0) } else { named };
-        let losses = writes[booking].losses.get_or_insert_default();
-        let left = all.0 & !losses.by(place).0;
+        let losses = &mut writes[booking].losses;
+        let left = all.0 & !losses.as_ref().map_or(0, |losses| losses.by(place).0);
         if is_unresolved {
+            let losses = losses.get_or_insert_default();
             losses.doubt_ms = Some(losses.doubt_ms.map_or(sent_ms, |earlier| earlier.min(sent_ms)));
         } else if effect == "released" {
             report.require(Promise::BookingLifecycle, named.0 & left != 0 && named.0 & !all.0 == 0, line, || {
                 format!("{:?} releases legs that its booking doesn't have", op.key)
             });
             if left & !named.0 != 0 {
-                losses.known.push((place, Legs(named.0 & left), number));
+                losses.get_or_insert_default().known.push((place, Legs(named.0 & left), number));
                 writes[number].is_partial = true;
             }
         } else if effect == "changed" {
             writes[number].is_partial = true;
         } else if effect == "already_cancelled" {
-            writes[number].is_partial = named.0 & left == 0 || losses.doubt_ms.is_some();
+            writes[number].is_partial =
+                named.0 & left == 0 || losses.as_ref().is_some_and(|own| own.doubt_ms.is_some());
         }
     }
 }

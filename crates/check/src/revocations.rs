@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use crate::amending::of_leg;
 use crate::control::covers;
 use crate::json::{Chain, Hold, Kind};
-use crate::keys::{Legs, Place, Write, bookings_by_key};
+use crate::keys::{Legs, Write, bookings_by_key};
 use crate::name::Name;
 use crate::rulebook::by_pool;
 
@@ -23,32 +23,25 @@ pub fn mark(writes: &mut [Write]) {
     let may_be_held = |write: &Write, at_ms: f64| {
         write.op.hold_ms.is_some() && confirmed_ms.get(&(write.chain, &*write.op.key)).is_none_or(|&ms| at_ms <= ms)
     };
-    for (number, legs) in covered {
-        let write = &mut writes[number];
+    for (number, mut legs) in covered {
+        let write = &writes[number];
         let [may_ms, must_ms] = earliest(legs.iter().copied());
-        if !write.op.revokes_by_leg() {
-            write.revoked_ms = [may_ms, if write.losses.is_none() { must_ms } else { f64::INFINITY }];
-            if let Some(losses) = write.losses.as_mut().filter(|losses| losses.going != Legs(0)) {
-                let alone = |([may_ms, _], leg): ([f64; 2], usize)| {
-                    if losses.going.0 >> leg.min(63) & 1 == 1 { [may_ms, f64::INFINITY] } else { NEVER }
-                };
-                losses.revoked_ms = legs.into_iter().zip(0..).map(alone).collect();
-            }
-            continue;
-        }
-        let is_held = may_be_held(write, may_ms);
-        let losses = write.losses.get_or_insert_default();
-        let cancelled = if losses.doubt_ms.is_some() { Legs::ALL } else { losses.by(Place::NEVER) };
-        let is_cancelled = |leg: usize| cancelled.0 >> leg.min(63) & 1 == 1;
+        let cancelled_ms = Vec::from_iter((0..legs.len()).map(|leg| cancelled_ms(writes, write, leg)));
         // It ends with its last leg.
-        let left = legs.iter().enumerate().filter(|(leg, _)| !is_held && !is_cancelled(*leg));
-        let last_ms = left.fold(may_ms, |last_ms, (_, [may_ms, _])| last_ms.max(*may_ms));
-        write.revoked_ms = [last_ms, legs.iter().fold(must_ms, |last_ms, [_, must_ms]| last_ms.max(*must_ms))];
+        let left = legs.iter().zip(&cancelled_ms).filter(|(_, ms)| ms.is_infinite() && !may_be_held(write, may_ms));
+        let last_ms = left.fold(may_ms, |last_ms, ([may_ms, _], _)| last_ms.max(*may_ms));
+        let all_ms = legs.iter().fold(must_ms, |last_ms, [_, must_ms]| last_ms.max(*must_ms));
         // A leg that was cancelled first is covered by no order.
-        let certain = |([may_ms, must_ms], leg): ([f64; 2], usize)| {
-            [may_ms, if is_cancelled(leg) { f64::INFINITY } else { must_ms }]
-        };
-        losses.revoked_ms = legs.into_iter().zip(0..).map(certain).collect();
+        for ([_, must_ms], _) in legs.iter_mut().zip(cancelled_ms).filter(|([_, must_ms], ms)| ms <= must_ms) {
+            *must_ms = f64::INFINITY;
+        }
+        let write = &mut writes[number];
+        if write.op.revokes_by_leg() {
+            write.revoked_ms = [last_ms, all_ms];
+            write.losses.get_or_insert_default().revoked_ms = legs;
+        } else {
+            revoke_whole(write, legs, last_ms);
+        }
     }
     for number in 0..writes.len() {
         let write = &writes[number];
@@ -70,6 +63,40 @@ pub fn mark(writes: &mut [Write]) {
             "already_revoked" => writes[number].is_partial = holds.any(|hold| named.has(hold) && may_be_lost(hold)),
             _ => {}
         }
+    }
+}
+
+/// When the first write was sent that may have released this leg alone.
+fn cancelled_ms(writes: &[Write], booking: &Write, leg: usize) -> f64 {
+    let Some(losses) = &booking.losses else { return f64::INFINITY };
+    let known = losses.known.iter().filter(|(_, legs, _)| legs.has_leg(leg));
+    known.map(|&(.., cancel)| writes[cancel].sent_ms).chain(losses.doubt_ms).fold(f64::INFINITY, f64::min)
+}
+
+/// A booking ends with any of its legs, but for one that an open change of suppliers gives up. If that change fails, the booking
+/// ends then. From `last_ms` on, all of its legs may be gone.
+fn revoke_whole(booking: &mut Write, mut legs: Vec<[f64; 2]>, last_ms: f64) {
+    let (mut whole, mut doomed_ms) = ([last_ms, f64::INFINITY], f64::INFINITY);
+    for (leg, times) in legs.iter_mut().enumerate() {
+        let [may_ms, must_ms] = *times;
+        let own = || booking.intents.iter().filter(|intent| intent.going.has_leg(leg));
+        let met = || own().filter(|intent| intent.open_ms[0] <= must_ms && may_ms <= intent.open_ms[1]);
+        // The booking stood when such a change began, and had lost the leg when it was over.
+        if own().all(|intent| intent.is_booked != Some(true)) {
+            whole[0] = whole[0].min(may_ms);
+        }
+        if met().all(|intent| intent.is_booked == Some(false)) {
+            whole[1] = whole[1].min(met().fold(must_ms, |ms, intent| ms.max(intent.open_ms[1])));
+            doomed_ms = doomed_ms.min(must_ms);
+        }
+        if met().next().is_none() {
+            *times = NEVER;
+        }
+    }
+    booking.revoked_ms = whole;
+    if legs.iter().any(|times| *times != NEVER) {
+        let losses = booking.losses.get_or_insert_default();
+        (losses.revoked_ms, losses.doomed_ms) = (legs, Some(doomed_ms));
     }
 }
 

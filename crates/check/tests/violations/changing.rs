@@ -90,8 +90,7 @@ fn nobody_reads_the_old_legs_after_the_new() {
 
 #[test]
 fn a_revocation_takes_a_leg_alone_only_if_a_change_gives_that_up() {
-    let strike =
-        |ledger, pool| during(32, 38, order("revoke", 2, json!({"ledger": ledger, "pools": [pool], "reason": "x"})));
+    let strike = |ledger, pool| during(32, 38, strike(ledger, pool));
     let change = |released| during(30, 45, flight(released));
     passes(&after_trip(&[change(json!([])), strike("rail", "seat"), reads(json!([room()]))]));
     let alone = read_booking("a", 2, "booked", json!([seat()]));
@@ -99,6 +98,93 @@ fn a_revocation_takes_a_leg_alone_only_if_a_change_gives_that_up() {
         Promise::WholeBundles,
         &after_trip(&[change(json!([seat()])), strike("hotel", "room"), during(39, 42, alone)]),
     );
+}
+
+fn strike(ledger: &str, pool: &str) -> Value {
+    order("revoke", 2, json!({"ledger": ledger, "pools": [pool], "reason": "x"}))
+}
+
+#[test]
+fn a_refused_change_spares_no_booking_from_a_revocation() {
+    let (gone, released) = (read_booking("a", 4, "revoked", json!([])), about("cancel", "a", 5, "released"));
+    for refusal in [no_flight("air", "sold_out"), no_flight(JOINT, "replacement_open")] {
+        for (order, rest) in [(strike("hotel", "room"), seat()), (strike("rail", "seat"), room())] {
+            let then = |line| after_trip(&[refusal.clone(), order.clone(), line]);
+            passes(&then(gone.clone()));
+            breaks(Promise::OperatorControl, &then(reads(json!([room(), seat()]))));
+            breaks(Promise::OperatorControl, &then(reads(json!([rest]))));
+            // The read shows that the intent is over.
+            let whole = read_booking("a", 3, "booked", json!([room(), seat()]));
+            breaks(Promise::OperatorControl, &after_trip(&[refusal.clone(), whole, order, released.clone()]));
+        }
+    }
+}
+
+#[test]
+fn a_leg_that_is_revoked_during_a_change_takes_the_others_just_if_that_fails() {
+    let gone = read_booking("a", 4, "revoked", json!([]));
+    let then = |change, line| after_trip(&[during(30, 45, change), during(32, 38, strike("rail", "seat")), line]);
+    passes(&then(no_flight("air", "sold_out"), gone.clone()));
+    breaks(Promise::OperatorControl, &then(no_flight("air", "sold_out"), reads(json!([room()]))));
+    breaks(Promise::TrueReads, &then(flight(json!([])), gone.clone()));
+    breaks(Promise::OperatorControl, &then(flight(json!([])), reads(json!([room(), seat()]))));
+
+    let later = |order, line| after_trip(&[flight(json!([seat()])), order, line]);
+    passes(&later(strike("hotel", "room"), gone.clone()));
+    breaks(Promise::OperatorControl, &later(strike("hotel", "room"), reads(json!([room()]))));
+    breaks(Promise::TrueReads, &later(strike("rail", "seat"), gone));
+}
+
+fn deadline(ledger: &str, pool: &str, until_ms: u64) -> Value {
+    order("set_rules", 2, json!({"ledger": ledger, "pools": [pool], "rules": {"cancel_until_ms": until_ms}}))
+}
+
+#[test]
+fn a_change_lifts_no_deadline_of_the_legs_that_stay() {
+    let cancel = with(about("cancel", "a", 5, "released"), json!({"outcome": {"time_ms": 300}}));
+    let then = |rule, change| [vec![rule], after_trip(&[change, cancel.clone()])].concat();
+    for change in [no_flight("air", "sold_out"), no_flight(JOINT, "replacement_open"), flight(json!([seat()]))] {
+        passes(&then(deadline("hotel", "room", 301), change.clone()));
+        breaks(Promise::OperatorControl, &then(deadline("hotel", "room", 300), change));
+    }
+    passes(&then(deadline("rail", "seat", 300), flight(json!([seat()]))));
+}
+
+#[test]
+fn a_change_reaches_its_new_partition_only_if_the_old_booking_allows_it() {
+    let mark = json!({"op": "amend", "key": "m", "ledger": "rail", "partition": JOINT, "account": "tours", "booking": "a",
+        "leg": 1, "reason": "x", "mark": "used"});
+    let bars = [
+        about("cancel", "a", 2, "released"),
+        with(about("cancel", "a", 2, "released"), json!({"op": {"legs": [0]}})),
+        strike("hotel", "room"),
+        committed(mark, 2, json!({"holds": [seat()]})),
+    ];
+    for bar in bars {
+        passes(&after_trip(&[during(30, 50, bar.clone()), no_flight("air", "sold_out")]));
+        breaks(Promise::WholeChanges, &after_trip(&[bar, no_flight("air", "sold_out")]));
+    }
+    let (held, change) = (hold("a", 1, 60_000), flight(json!([seat()])));
+    passes(&[held.clone(), about("confirm", "a", 2, "confirmed"), change.clone()]);
+    breaks(Promise::WholeChanges, &[held, change]);
+}
+
+#[test]
+fn an_intent_lasts_for_half_a_minute_to_an_hour_and_outlasts_no_deadline() {
+    let then = |until_ms, expires_ms: u64| {
+        let item =
+            json!({"height": 1, "account": "tours", "booking": "a", "state": "booked", "holds": [room(), seat()]});
+        let intent = json!({"key": "b", "state": "open", "expires_ms": expires_ms});
+        let open = with(item.clone(), json!({"height": 2, "time_ms": 1_000, "intent": intent}));
+        let page = json!({"status": "ok", "height": 2, "changes": [item, open], "next": "2"});
+        let feed = json!({"op": {"op": "feed", "partition": JOINT}, "outcome": page});
+        [vec![deadline("rail", "seat", until_ms)], after_trip(&[pending(flight(json!([]))), feed])].concat()
+    };
+    passes(&then(50_000, 50_000));
+    passes(&then(u64::MAX, 3_601_000));
+    for (until_ms, expires_ms) in [(50_000, 50_001), (31_000, 31_000), (u64::MAX, 3_601_001)] {
+        breaks(Promise::WholeChanges, &then(until_ms, expires_ms));
+    }
 }
 
 #[test]
