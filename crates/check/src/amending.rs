@@ -207,7 +207,7 @@ fn check_marks(writes: &[Write], report: &mut Report) {
         let is_permanent =
             |leg| booking.op.hold_ms.is_none() || of_leg(writes, booking, leg).any(|own| own.place < write.place);
         let is_right = match outcome.reason() {
-            "marked" => legs.any(|leg| marks(leg).iter().any(Option::is_some)),
+            "marked" => legs.any(|leg| outcome.may_blame(leg) && marks(leg).iter().any(Option::is_some)),
             _ if releases => {
                 // A mark stops no change of suppliers that is under way.
                 let is_late =

@@ -140,7 +140,9 @@ fn check_deadlines(writes: &[Write], rules: &Rulebook, report: &mut Report) {
         let legs = keeping::given_up(write, booking);
         let releases = outcome.effect() == "released" || (write.op.op == Kind::Book && write.committed().is_some());
         let is_right = match outcome.reason() {
-            "cancel_until_ms" => legs.flat_map(may_be_past).flatten().any(|is_past| is_past),
+            "cancel_until_ms" => {
+                legs.filter(|&leg| outcome.may_blame(leg)).flat_map(may_be_past).flatten().any(|is_past| is_past)
+            }
             _ if releases && booking.op.hold_ms.is_none() => {
                 legs.filter(was_there).flat_map(may_be_past).all(|mut possible| possible.any(|is_past| !is_past))
             }

@@ -479,6 +479,11 @@ impl Outcome {
         (verdict, self.height, self.index, &self.holds, &self.released, &self.statement)
     }
 
+    /// Whether a refusal names this leg, or none.
+    pub fn may_blame(&self, leg: usize) -> bool {
+        self.leg.is_none_or(|named| named == leg)
+    }
+
     pub fn is_overlap(&self) -> bool {
         self.assurance.is_some_and(|assurance| assurance.as_str() == "overlap")
     }

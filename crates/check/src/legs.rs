@@ -21,7 +21,9 @@ pub fn check_holds(writes: &[Write]) -> Report {
                 outcome.holds.is_empty() && outcome.leg.is_none_or(|leg| Some(leg) == write.op.leg),
             ),
             (Kind::Book, _) => {
-                let names_a_leg = outcome.leg.is_none_or(|leg| leg < write.op.legs.len());
+                // These name a leg of the booking that it replaces, and are judged by that.
+                let is_old = write.op.replaces.is_some() && matches!(outcome.reason(), "marked" | "cancel_until_ms");
+                let names_a_leg = is_old || outcome.leg.is_none_or(|leg| leg < write.op.legs.len());
                 (Promise::WholeBundles, outcome.holds.is_empty() && names_a_leg)
             }
             (Kind::Move | Kind::Withdraw, Status::Committed) => (Promise::Moves, is_within(write.op, outcome)),

@@ -150,15 +150,35 @@ fn a_change_lifts_no_deadline_of_the_legs_that_stay() {
     passes(&then(deadline("rail", "seat", 300), flight(json!([seat()]))));
 }
 
+fn seat_is_used() -> Value {
+    let op = json!({"op": "amend", "key": "m", "ledger": "rail", "partition": JOINT, "account": "tours", "booking": "a",
+        "leg": 1, "reason": "x", "mark": "used"});
+    committed(op, 2, json!({"holds": [seat()]}))
+}
+
+#[test]
+fn a_mark_or_a_deadline_that_bars_a_replacement_names_its_leg_in_the_old_booking() {
+    let op = replacement(json!([{"ledger": "hotel", "pools": ["room"], "count": 1}]));
+    let barred = |reason, leg: u8| {
+        with(refused(committed(op.clone(), 3, json!({"time_ms": 300})), reason), json!({"outcome": {"leg": leg}}))
+    };
+    let by_mark = |leg| after_trip(&[seat_is_used(), barred("marked", leg)]);
+    let by_time = |leg| [vec![deadline("rail", "seat", 300)], after_trip(&[barred("cancel_until_ms", leg)])].concat();
+    passes(&by_mark(1));
+    passes(&by_time(1));
+    for leg in [0, 2] {
+        breaks(Promise::OperatorControl, &by_mark(leg));
+        breaks(Promise::OperatorControl, &by_time(leg));
+    }
+}
+
 #[test]
 fn a_change_reaches_its_new_partition_only_if_the_old_booking_allows_it() {
-    let mark = json!({"op": "amend", "key": "m", "ledger": "rail", "partition": JOINT, "account": "tours", "booking": "a",
-        "leg": 1, "reason": "x", "mark": "used"});
     let bars = [
         about("cancel", "a", 2, "released"),
         with(about("cancel", "a", 2, "released"), json!({"op": {"legs": [0]}})),
         strike("hotel", "room"),
-        committed(mark, 2, json!({"holds": [seat()]})),
+        seat_is_used(),
     ];
     for bar in bars {
         passes(&after_trip(&[during(30, 50, bar.clone()), no_flight("air", "sold_out")]));
