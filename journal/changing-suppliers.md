@@ -58,3 +58,13 @@ These are milliseconds through each interface, by the rows of `benchmarks/featur
 Two things appeared after its week had passed. A give-up by digest names no pools, so its key is kept for only a week, and the decision's limit then refuses a repeat. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.
 
 It also found a bug. A gateway that lacked an account's key for a while had a finish without its intent, and showed it in the operator's feed as the booking's state once more.
+
+## Making the judges strict
+
+[A review](review-of-convoys-tests.md) found that the checker let any booking which a change named off every revocation and later deadline, even if the change was refused. It had put such a booking in the class of those that have lost a leg, which it judged less. Now it keeps, for each change, the legs that were to go and the times between which its intent may have been open. A revocation spares the other legs only within those times, and for good only if the change is booked. Bookings that have lost a leg to a cancel are held to both as well.
+
+A refusal may be answered before its intent is dropped, so its time doesn't end that span. A read or a feed does. But an account never reads an open intent's booking as `booked`, so that answer is wrong after any revocation, whatever the times.
+
+Six new forged histories pass the old checker, or a true one fails it. The last came from `record/changes`: a replacement with fewer legs was refused as `marked`, which names a leg of the old booking, and the checker wanted one of the new. It now demands the very leg that has the mark or the deadline.
+
+The simulator now fails an intent that is granted despite a deadline, a ledger's leaving or a lack of overlap, and ties each step's outcome to the command that was sent. Its replacements add pools and drop ledgers. Its gateway had to guess an addition's count as a real one does, since a booking with a wrong guess is put off for ever.

@@ -1,4 +1,4 @@
-//! Operators move their legs of bookings, and either party has one attested. A booking has one leg for each ledger, in order.
+//! Operators move their legs of bookings, and either party has one attested.
 
 use std::collections::BTreeSet;
 
@@ -17,10 +17,10 @@ pub fn owner_of(leaf: &Leaf) -> Option<LedgerId> {
 }
 
 /// To an account's limit, it is a replacement that keeps the other legs.
-pub fn as_replacement(AmendLeg { booking, leg, to, .. }: &AmendLeg) -> Book {
-    let kept = (0..*leg).map(|number| Leg { keep: Some(number), ..Leg::default() });
-    let new = to.iter().map(|to| Leg { pools: to.pools.clone(), count: to.count, ..Leg::default() });
-    Book { replaces: Some(booking.into()), legs: kept.chain(new).collect(), ..Book::default() }
+pub fn as_replacement(AmendLeg { booking, ledger, to, .. }: &AmendLeg) -> Book {
+    let new =
+        |to: &Destination| Leg { ledger: ledger.clone(), pools: to.pools.clone(), count: to.count, ..Leg::default() };
+    Book { replaces: Some(booking.into()), legs: to.iter().map(new).collect(), ..Book::default() }
 }
 
 impl World {
@@ -42,8 +42,8 @@ impl World {
             ledger: self.network.ledger(ledger).name.clone(),
             partition: self.network.partition_name(partition).into(),
             account,
+            leg: self.leg_number(&booking, partition, ledger),
             booking,
-            leg: self.network.ledgers_of(partition).iter().take_while(|&&other| other != ledger).count() as u8,
             to: Some(Destination { pools, count, ..Destination::default() }),
             reason: "moved".into(),
             ..AmendLeg::default()
@@ -89,7 +89,8 @@ impl World {
         let AmendLeg { key, booking, account, to: Some(to), .. } = amend else {
             unreachable!("the workload moves legs")
         };
-        let (ledger, author) = (draft.links[usize::from(amend.leg)].set.ledger, Author::Account(account.clone()));
+        let ledger = self.network.ledger_named(&amend.ledger).expect("the workload names real ledgers");
+        let author = Author::Account(account.clone());
         let has_leg = |live: &&Booking| live.units.iter().any(|unit| unit.0 == ledger);
         let live = self.books.live(booking, &author).filter(has_leg);
         if let Some(reason) = leaf.verdict.reason {

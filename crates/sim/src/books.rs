@@ -13,6 +13,7 @@ use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 use crate::amending::{as_replacement, owner_of};
 use crate::chains::Known;
 use crate::changing::{Intent, has_half_a_digest, is_same_outcome};
+use crate::keeping::{Kept, sold_by};
 use crate::rules::Deed;
 use crate::workload::{POOLS, RULED, pool_named, stock_of};
 use crate::world::World;
@@ -34,8 +35,9 @@ pub struct Booking {
     pub original: Option<String>,
     /// Those of its units that it has carried over.
     pub kept: Vec<Unit>,
-    /// The ledgers whose legs were sold in the pool that has rules. A leg keeps its deadline wherever it is moved.
-    bound: BTreeSet<LedgerId>,
+    /// The ledgers whose legs were sold in the pool that has rules, each with the booking that bought it. A leg keeps its deadline
+    /// wherever it is moved.
+    pub bound: BTreeSet<(LedgerId, String)>,
     pub is_revoked_by_leg: bool,
     /// The ledgers that have revoked only their own legs.
     revoked: BTreeSet<LedgerId>,
@@ -51,7 +53,7 @@ pub struct Booking {
 impl Booking {
     /// Whether this unit's leg can have a deadline.
     pub fn binds(&self, unit: &Unit) -> bool {
-        self.bound.contains(&unit.0)
+        self.bound.iter().any(|(ledger, _)| *ledger == unit.0)
     }
 }
 
@@ -273,11 +275,12 @@ impl World {
         let moved = Vec::from_iter(kept.filter(|(unit, _)| !self.books.pulled.contains(unit)));
         for (leaf, signer) in leaves.iter().zip(signers) {
             if owner_of(leaf).map_or(committed, |owner| owner == ledger) {
-                let would_hold = self.would_hold(leaf, draft);
-                let kept = self.kept_by(leaf, draft).unwrap_or_default();
+                let kept = self.kept_by(leaf).unwrap_or_default();
+                let gives_up = self.sales_given_up_by(leaf);
                 let confirms = self.confirmed_by(leaf, &kept);
                 let extends = self.extended_by(leaf);
                 let repeat = self.is_repeat(leaf, draft)?;
+                let would_hold = if repeat { BTreeMap::new() } else { self.would_hold(leaf, &kept, draft) };
                 let (partition, height, sets) = (draft.partition, draft.height, draft.sets());
                 self.rules.note(Deed {
                     leaf: leaf.clone(),
@@ -290,6 +293,7 @@ impl World {
                     confirms,
                     extends,
                     kept,
+                    gives_up,
                 });
                 if !repeat {
                     self.enter_outcome(draft, ledger, leaf)?;
@@ -401,7 +405,7 @@ impl World {
             // A give-up by digest names no pools.
             Some(Operation::Book(_)) if has_half_a_digest(&leaves[0]) => true,
             Some(Operation::Book(book)) => {
-                book.legs.iter().all(|leg| past(&leg.ledger, &leg.pools))
+                book.legs.iter().all(|leg| past(&leg.ledger, sold_by(leg)))
                     && units_of(&leaves[0], 0).iter().all(|unit| self.rules.retired_ms(unit.0, unit.1).is_some_and(old))
             }
             Some(
@@ -448,15 +452,16 @@ impl World {
     }
 
     /// See [`Deed::would_hold`].
-    fn would_hold(&self, leaf: &Leaf, draft: &Draft) -> BTreeMap<LedgerId, (usize, usize)> {
+    fn would_hold(&self, leaf: &Leaf, kept: &Kept, draft: &Draft) -> BTreeMap<LedgerId, (usize, usize)> {
         let (book, author) = match self.clients.operation(&leaf.key.to_string()) {
             Some(Operation::Book(book)) => (book.clone(), leaf.author.clone()),
             Some(Operation::Amend(amend)) => (as_replacement(amend), Author::Account(amend.account.clone())),
             _ => return BTreeMap::new(),
         };
         let mut bounds = BTreeMap::new();
-        for (leg, link) in book.legs.iter().zip(&draft.links).filter(|(leg, _)| leg.keep.is_none()) {
-            let (ledger, wanted) = (link.set.ledger, leg.count.unwrap_or(0) as usize * leg.pools.len());
+        for leg in book.legs.iter().filter(|leg| !sold_by(leg).is_empty()) {
+            let ledger = self.ledger_of(leg);
+            let wanted = kept.wanted_by(leg, ledger) + kept.units.iter().filter(|unit| unit.0 == ledger).count();
             // A unit stops counting some time after its pool is retired.
             let counts = |unit: &Unit| self.rules.retired_ms(unit.0, unit.1).is_none();
             let [mut surely, mut perhaps, mut given_back, mut surely_given_back] =
@@ -476,8 +481,8 @@ impl World {
             // A held replacement adds only what its original lacks. A refusal doesn't say what that would have been.
             let original = book.original().and_then(|old| self.books.bookings.get(old));
             let shared = |unit: &&Unit| unit.0 == ledger && original.is_some_and(|old| old.units.contains(unit));
-            let kept = units_of(leaf, ledger).iter().filter(shared).count();
-            let added = if book.hold_ms.is_some() { wanted - kept } else { wanted };
+            let both = BTreeSet::from_iter(units_of(leaf, ledger).into_iter().chain(kept.units.iter().copied()));
+            let added = if book.hold_ms.is_some() { wanted - both.iter().filter(shared).count() } else { wanted };
             let least = if added > given_back.len() { surely.len() + added } else { 0 };
             bounds.extend((added > surely_given_back.len()).then_some((ledger, (least, perhaps.len() + added))));
         }
@@ -563,7 +568,7 @@ impl World {
     fn enter_booking(&mut self, book: &Book, leaf: &Leaf, units: Vec<Unit>, draft: &Draft) -> Entered {
         let (key, partition) = (&book.key, draft.partition);
         ensure!(leaf.notes.is_some_and(|notes| notes.remarks.terms == book.terms), "{key} has other terms in its leaf");
-        let kept = self.check_kept(book, leaf, &units, draft)?;
+        let kept = self.check_kept(book, leaf, &units)?;
         let is_open = |old: &String| {
             let has_intent = self.books.intents.contains_key(old);
             self.books.live(old, &leaf.author).is_some_and(|old| old.original.is_some() || has_intent)
@@ -584,8 +589,6 @@ impl World {
             self.check_lack(book, leaf, draft)?;
             return Ok(is_given_up.then_some(Path::GivenUp));
         }
-        let wanted: u32 = book.legs.iter().filter_map(|leg| Some(leg.count? * leg.pools.len() as u32)).sum();
-        ensure!(units.len() == wanted as usize + kept.len(), "P2: {key} wanted {wanted} units, and got {units:?}");
         // The workload's deadlines for cancelling are all past, so only a hold can cut its replacement short.
         let inherited_ms = book.original().and_then(|old| self.books.bookings.get(old)?.expires_ms);
         let inherited_ms = inherited_ms.unwrap_or(u64::MAX);
@@ -593,10 +596,9 @@ impl World {
         ensure!(leaf.verdict.expires_ms == expires_ms, "{key} expires at {:?}", leaf.verdict.expires_ms);
         ensure!(!meets_open_change, "{key} replaced a booking that is part of an open replacement");
         let old = book.original().and_then(|old| self.books.bookings.get(old));
-        let is_bound = |unit: &&Unit| {
-            if kept.contains(unit) { old.is_some_and(|old| old.binds(unit)) } else { POOLS[unit.1] == RULED }
-        };
-        let bound = units.iter().filter(is_bound).map(|unit| unit.0).collect();
+        let inherited = old.iter().flat_map(|old| &old.bound).filter(|own| kept.iter().any(|unit| unit.0 == own.0));
+        let sold = units.iter().filter(|unit| POOLS[unit.1] == RULED && !kept.contains(unit));
+        let bound = sold.map(|unit| (unit.0, key.clone())).chain(inherited.cloned()).collect();
         let original = book.original().cloned().filter(|_| expires_ms.is_some());
         if let Some(old) = book.original() {
             ensure!(self.books.live(old, &leaf.author).is_some(), "{key} replaced {old}, which held nothing of its");
@@ -653,9 +655,8 @@ impl World {
             || self.is_surely_live(booking, leaf, draft)
             || leaf.verdict.effect == Some(Effect::Released);
         if let Some((legs, live)) = legs.as_ref().zip(self.books.live(booking, &leaf.author).filter(|_| is_found)) {
-            // Each booking has one leg for each ledger, in order.
-            let ledgers: Option<Vec<_>> =
-                legs.iter().map(|&leg| Some(draft.links.get(usize::from(leg))?.set.ledger)).collect();
+            let all = self.ledgers_of_legs(booking);
+            let ledgers: Option<Vec<_>> = legs.iter().map(|&leg| all.get(usize::from(leg)).copied()).collect();
             let goes = |unit: &Unit| ledgers.as_ref().is_some_and(|ledgers| ledgers.contains(&unit.0));
             let expected = match (live.units.iter().any(goes), live.units.iter().all(goes)) {
                 _ if ledgers.is_none() => Err(Reason::UnknownLeg),

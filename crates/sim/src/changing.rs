@@ -10,7 +10,7 @@ use chimera_ops::{
     Amend, Author, Book, DECISION_MARGIN_MS, Effect, FinishBody, GiveUpBody, INTENT_MS, IntentBody, Leaf, Operation,
     Reason,
 };
-use chimera_types::{Draft, Hash, LedgerId, PartitionId};
+use chimera_types::{Draft, Hash, LedgerId, Network, PartitionId};
 
 use crate::books::{Booking, Books, Entered, Unit};
 use crate::clients::Order;
@@ -61,6 +61,11 @@ pub fn is_same_outcome(one: &Leaf, other: &Leaf) -> bool {
     one == other || (is_alike && *one == Leaf { operation: one.operation, ..other.clone() })
 }
 
+/// The repeat of one whose key was pruned before its finish's opens nothing, and expires at once.
+pub fn opens_an_intent(leaf: &Leaf) -> bool {
+    leaf.verdict.effect == Some(Effect::Intended) && leaf.verdict.expires_ms > leaf.notes.map(|notes| notes.time_ms.0)
+}
+
 impl Change {
     fn keeps(&self, ledger: LedgerId) -> bool {
         self.kept.iter().any(|(own, _)| *own == ledger)
@@ -101,6 +106,14 @@ impl Step {
 }
 
 impl Order {
+    /// Whether a leaf is that of the very command which this step of a change sends, or of its give-up.
+    pub fn is_step_of(&self, leaf: &Leaf, network: &Network) -> bool {
+        let mut command = self.operation.compile(network, None).expect("the workload is valid");
+        self.step.iter().for_each(|step| step.shape(&mut command));
+        let (sent, is_given_up) = (command.body.digest(&mut Vec::new()), self.is_impatient && has_half_a_digest(leaf));
+        leaf.key == command.key && (leaf.operation == sent || (is_given_up && leaf.operation.0[..16] == sent.0[..16]))
+    }
+
     /// Whether its operation only stands in for what is sent.
     pub fn is_stand_in(&self) -> bool {
         matches!(self.step, Some(Step::Intent(_) | Step::Finish { .. }))
@@ -131,10 +144,20 @@ impl World {
         let here = self.books.bookings.iter().filter(|(_, booking)| booking.partition == old);
         let chosen = self.dice.any(here.map(|(key, booking)| (key.clone(), booking.author.clone())));
         let Some(((booking, author), new)) = chosen.zip(self.dice.any(beyond)) else { return };
-        let kept = ledgers.iter().copied().zip(0..).filter(|_| self.dice.percent(50)).collect();
+        let legs = Vec::from_iter(ledgers.iter().map(|&ledger| (ledger, self.leg_number(&booking, old, ledger))));
+        let kept = legs.into_iter().filter(|_| self.dice.percent(50)).collect();
         let change = Change { key: self.clients.next_key(), booking, old, new, kept };
         let order = self.order(change.stand_in(change.key.clone(), self));
         (order.author, order.step) = (author, Some(Step::Intent(change)));
+    }
+
+    /// Before an intent is entered: the sales in the pool with rules whose legs it would give up, each as a ledger and a booking.
+    pub fn sales_given_up_by(&self, leaf: &Leaf) -> Vec<(LedgerId, String)> {
+        let step = self.clients.orders.get(&leaf.key.to_string()).and_then(|order| order.step.as_ref());
+        let Some(Step::Intent(change)) = step else { return Vec::new() };
+        let Some(live) = self.books.live(&change.booking, &leaf.author) else { return Vec::new() };
+        let goes = |ledger| !change.keeps(ledger) && live.units.iter().any(|unit| unit.0 == ledger);
+        live.bound.iter().filter(|(ledger, _)| goes(*ledger)).cloned().collect()
     }
 
     /// A gateway has the first answer to this order. Some changes lose all their gateways, and stay open until they expire.
@@ -190,7 +213,7 @@ impl World {
         Ok(())
     }
 
-    /// It is made just if the booking stands, is in no other change, has the legs to keep, and may lose the others.
+    /// It is made just if the booking stands, is in no other change and has the legs to keep, unless `rules` bar it.
     fn enter_intent(&mut self, change: &Change, leaf: &Leaf, draft: &Draft) -> Entered {
         let Change { key, booking, .. } = change;
         let live = self.books.live(booking, &leaf.author);
@@ -200,15 +223,13 @@ impl World {
         let lacks_a_leg = change.kept.iter().any(|(ledger, _)| lacks(*ledger));
         if let Some(reason) = leaf.verdict.reason {
             use Reason::*;
-            let is_bound = |live: &Booking| live.units.iter().any(|unit| live.binds(unit) && !change.keeps(unit.0));
             let is_fair = match reason {
                 Cancelled | Expired | Replaced | Revoked | UnknownBooking => !self.is_surely_live(booking, leaf, draft),
                 Unconfirmed => is_hold,
                 ReplacementOpen => is_busy,
                 UnknownLeg => lacks_a_leg,
-                CancelUntilMs => live.is_some_and(is_bound),
                 // `rules` judges these.
-                AccountSuspended | NotAllowed | InsufficientOverlap => true,
+                AccountSuspended | NotAllowed | InsufficientOverlap | CancelUntilMs => true,
                 _ => false,
             };
             ensure!(is_fair, "{change:?} was refused as {reason:?}, and the booking is {live:?}");

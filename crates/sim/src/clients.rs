@@ -182,7 +182,11 @@ impl World {
                 order.send_at = (self.now + self.dice.within(500 * MS..2 * SECOND)).next_multiple_of(SECOND);
                 let mut command = order.operation.compile(&self.network, None).expect("the workload is valid");
                 if let Some(bundle) = command.body.bundle_mut() {
-                    let advice = self.processes[seat.process].hosts[&seat.partition].replica.app().advice_for(bundle);
+                    let app = self.processes[seat.process].hosts[&seat.partition].replica.app();
+                    if let (Author::Account(account), 1..) = (&order.author, bundle.added) {
+                        app.fit_additions(account, bundle);
+                    }
+                    let advice = app.advice_for(bundle);
                     bundle.advice = advice.map(|advice| Advice { may_pull: self.dice.percent(50), ..advice }.into());
                     self.pulls.note_advice(&command.key, bundle);
                     let key = command.key.to_string();
@@ -289,6 +293,7 @@ impl World {
             replica.app().name_pools(leaf, &mut names);
             let outcome = receipt.outcome_with(&self.network, &names, None, Assurance::Full, proof);
             let is_its_own = order.step.is_none() || !(order.is_stand_in() || has_half_a_digest(leaf));
+            ensure!(is_its_own || order.is_step_of(leaf, &self.network), "P1: {key} got another's outcome, {leaf:?}");
             verify(&self.network, &outcome, is_its_own.then_some(&order.operation), replica.sets())
                 .map_err(|problem| format!("P1: {}'s certificate for {key} is bad: {problem}", process.name))?;
             (order.answered, order.is_unsettled) = (true, false);

@@ -231,13 +231,17 @@ paths! {
     /// It left one that was dark or Byzantine, and its units came home.
     LeftAlone,
     RefusedForLeaving,
-    /// A finish released the legs that were to go. This and the next four take a seed with changes of suppliers.
+    /// A finish released the legs that were to go. This and the next six take a seed with changes of suppliers.
     SuppliersChanged,
     ChangeDropped,
     /// A leg that was to go had been revoked, so the booking ended when its change failed.
     RevokedAfterChange,
     DecidedTooLate,
     IntentExpired,
+    /// A replacement added a pool to a leg that it kept.
+    PoolAdded,
+    /// One had no leg on one of its partition's ledgers.
+    LedgerDropped,
     /// A replica has passed on a quorum with parts that it had kept. This and the next two take a seed with lists.
     ListedStatus,
     ListedHandover,

@@ -1,4 +1,4 @@
-//! Suppliers' offers, which only the pool with rules ever demands. A booking has one leg for each ledger, in order.
+//! Suppliers' offers, which only the pool with rules ever demands.
 
 use chimera_ops::{Author, Book, Quote};
 use chimera_types::{PartitionId, Secret};
@@ -15,8 +15,9 @@ impl World {
     /// Most legs that need an offer get one, and a few that don't.
     pub fn attach_offers(&mut self, book: &mut Book, partition: PartitionId, author: &Author) {
         let Author::Account(account) = author else { return };
-        for ((leg, number), &ledger) in book.legs.iter_mut().zip(0..).zip(self.network.ledgers_of(partition)) {
-            if leg.pools == [RULED] && self.dice.percent(if self.rules.demands_offers(ledger) { 85 } else { 3 }) {
+        for (leg, number) in book.legs.iter_mut().zip(0..) {
+            let share = if self.rules.demands_offers(self.ledger_of(leg)) { 85 } else { 3 };
+            if leg.pools == [RULED] && self.dice.percent(share) {
                 let quote = Quote {
                     partition: self.network.partition_name(partition).into(),
                     account: account.clone(),

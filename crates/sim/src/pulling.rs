@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chimera_inventory::{PULL_LIFE_MS, plan};
 use chimera_ops::wire::{Body, Bundle, Command, Key, PoolDigest};
-use chimera_ops::{Ask, Author, Book, Leaf, OpKind, Operation, PoolRules, Pull, Reason, Seniority, SetRules, Units};
+use chimera_ops::{
+    Ask, Author, Book, Leaf, Leg, OpKind, Operation, PoolRules, Pull, Reason, Seniority, SetRules, Units,
+};
 use chimera_types::{Draft, Height, LedgerId, PartitionId};
 
 use crate::books::{Unit, units_of};
 use crate::cast::{ACCOUNTS, HOUSE};
+use crate::keeping::sold_by;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Micros, SECOND, World};
 use crate::{Path, Verdict, ensure};
@@ -253,8 +256,8 @@ impl World {
     pub fn check_lack(&self, book: &Book, leaf: &Leaf, draft: &Draft) -> Verdict {
         let is_retired = |leg: u8| {
             let leg = &book.legs[usize::from(leg)];
-            let ledger = self.network.ledger_named(&leg.ledger).expect("the workload is valid");
-            leg.keep.is_some() || leg.pools.iter().any(|pool| self.rules.retired_ms(ledger, pool_named(pool)).is_some())
+            let is_retired = |pool: &String| self.rules.retired_ms(self.ledger_of(leg), pool_named(pool)).is_some();
+            sold_by(leg).is_empty() || sold_by(leg).iter().any(is_retired)
         };
         // Only a base chain knows that a pool doesn't exist.
         let is_untold = |reason| {
@@ -266,20 +269,20 @@ impl World {
             return Ok(());
         };
         ensure!(reason == Reason::MaxPerAccount, "{key} could pull, and was refused as {reason:?}");
-        let (ledger, wanted) = (draft.links[usize::from(leg)].set.ledger, book.legs[usize::from(leg)].count);
+        let (ledger, leg) = (self.ledger_of(&book.legs[usize::from(leg)]), &book.legs[usize::from(leg)]);
+        let wanted = self.kept_by(leaf).unwrap_or_default().wanted_by(leg, ledger);
         let own =
             self.books.bookings.values().filter(|own| own.author == leaf.author && own.partition == draft.partition);
         let units = own.flat_map(|own| &own.units).filter(|unit| (unit.0, unit.1) == (ledger, pool_named(RULED)));
-        let (total, cap) = (units.count() as u32 + wanted.unwrap_or(0), self.rules.tightest_cap(ledger));
+        let (total, cap) = ((units.count() + wanted) as u32, self.rules.tightest_cap(ledger));
         ensure!(cap.is_some_and(|cap| total > cap), "{key} was refused for {total} units, and the cap is {cap:?}");
         Ok(())
     }
 
     /// A booking that has just been entered hasn't taken its account beyond a cap, counting every partition.
     pub fn check_caps(&self, book: &Book, author: &Author, draft: &Draft) -> Verdict {
-        let ruled =
-            draft.links.iter().zip(&book.legs).filter(|(_, leg)| leg.pools == [RULED] && book.replaces.is_none());
-        ruled.map(|(link, _)| link.set.ledger).try_for_each(|ledger| self.check_cap(&book.key, ledger, author, draft))
+        let grows = |leg: &&Leg| (leg.pools == [RULED] && book.replaces.is_none()) || leg.add == [RULED];
+        book.legs.iter().filter(grows).try_for_each(|leg| self.check_cap(&book.key, self.ledger_of(leg), author, draft))
     }
 
     pub fn check_cap(&self, key: &str, ledger: LedgerId, author: &Author, draft: &Draft) -> Verdict {

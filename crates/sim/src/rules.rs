@@ -10,7 +10,8 @@ use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, Partition
 
 use crate::books::{Unit, units_of};
 use crate::cast::{ACCOUNTS, KEYS};
-use crate::keeping::Kept;
+use crate::changing::opens_an_intent;
+use crate::keeping::{Kept, sold_by};
 use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
@@ -91,6 +92,8 @@ pub struct Deed {
     /// See [`World::extended_by`].
     pub extends: Vec<Unit>,
     pub kept: Kept,
+    /// See [`World::sales_given_up_by`].
+    pub gives_up: Vec<(LedgerId, String)>,
 }
 
 /// The partition and height from which units or quota of the ruled pool were sent, and the number of deeds by then.
@@ -106,6 +109,8 @@ pub struct Rules {
     arrivals: BTreeMap<(PartitionId, LedgerId, Height), u64>,
     /// Each with the number of versions that every ledger had by then.
     deeds: Vec<(Deed, Vec<usize>)>,
+    /// By ledger and booking, of the sales that have been judged: whether it may have had no deadline, and whether it may have had one.
+    deadlines: BTreeMap<(LedgerId, String), [bool; 2]>,
     /// By the side that they were sent to.
     shipments: BTreeMap<(PartitionId, LedgerId), Vec<Shipment>>,
 }
@@ -362,6 +367,13 @@ impl World {
                 format!("{} at height {} of partition {}: {problem}", deed.leaf.key, deed.height, deed.partition)
             })?;
             path.into_iter().for_each(|path| self.coverage.reach(path));
+            let is_sale = !deed.repeat && !deed.leaf.holds.is_empty();
+            let deadlines = Vec::from_iter(sides.iter().filter(|_| is_sale).map(|&(ledger, versions)| {
+                let shipped = self.shipped_rules(ledger, (deed.partition, deed.height, number));
+                let all = versions.iter().chain(shipped).map(|rules| rules.sale.cancel_until_ms.is_some());
+                ((ledger, deed.leaf.key.to_string()), [false, true].map(|has| all.clone().any(|own| own == has)))
+            }));
+            self.rules.deadlines.extend(deadlines);
         }
         Ok(())
     }
@@ -416,17 +428,20 @@ impl World {
                 }
                 _ => return false,
             };
-            let is_ruled =
-                book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.pools == [RULED]);
+            let Some(leg) = book.legs.iter().find(|leg| self.ledger_of(leg) == ledger) else { return false };
+            let is_ruled = sold_by(leg) == [RULED];
             let is_narrowed = deed.kept.narrowed.iter().any(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED));
-            let is_offered =
-                book.legs.iter().any(|leg| leg.ledger == self.network.ledger(ledger).name && leg.offer.is_some());
-            let lacks_consent = is_offered != rules.sale.offer_keys.is_some();
+            let lacks_consent = leg.offer.is_some() != rules.sale.offer_keys.is_some();
+            let has_others =
+                !leg.add.is_empty() || deed.kept.units.iter().any(|unit| unit.0 == ledger && POOLS[unit.1] != RULED);
+            let is_short = rules.sale.min_pools.is_some() && !has_others;
             let bars_sale = rules.sale.sell_until_ms.is_some()
                 || rules.sale.stop_sell
                 || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most));
-            (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && (rules.sale.min_pools.is_some() || lacks_consent))
+            (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && (is_short || lacks_consent))
         };
+        // The workload's are all past.
+        let deadlines = || deed.gives_up.iter().map(|sale| self.rules.deadlines[sale]);
         let (justified, path) = match verdict.reason {
             // That goes by the hold's own offer, which the books have judged, and by no rule.
             Some(Reason::OfferKeys) if !deed.extends.is_empty() => return Ok(None),
@@ -438,6 +453,9 @@ impl World {
             _ if deed.repeat => return Ok(None),
             Some(Reason::MaxPerAccount) => {
                 (may_rule(&|_, rules| rules.sale.max_per_account.is_some()), Path::RefusedByCap)
+            }
+            Some(Reason::CancelUntilMs) if self.clients.orders[&key.to_string()].is_stand_in() => {
+                (deadlines().any(|[_, may_have]| may_have), Path::RefusedByRule)
             }
             Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
             Some(Reason::NotAllowed) => {
@@ -477,11 +495,13 @@ impl World {
                 let confirms = matches!(verdict.effect, Some(Effect::Confirmed | Effect::Extended));
                 ensure!(!confirms || may_all(&|l, rules| !confirms_retired(l, rules)), "its hold is on a retired pool");
                 let stays = |_, rules: &Version| !rules.has_left(deed.partition, &self.network);
-                ensure!(!books || may_all(&stays), "one of its ledgers has left");
-                let binds = books || confirms || verdict.effect == Some(Effect::Intended);
+                let begins = books || opens_an_intent(&deed.leaf);
+                ensure!(!begins || may_all(&stays), "one of its ledgers has left");
+                ensure!(!begins || deadlines().all(|[may_lack, _]| may_lack), "it gives up a leg after its deadline");
+                let binds = begins || confirms;
                 ensure!(!binds || may_all(&|_, rules| !rules.suspends(author)), "{author:?} is suspended");
                 ensure!(may_all(&|l, rules| !capped(l, rules, |held| held.0)), "it exceeds the limit of {author:?}");
-                ensure!(!(books && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");
+                ensure!(!(begins && self.lacks_overlap(&deed.sets)), "it lacks the overlap that a ledger requires");
                 let original = &self.rules.versions[usize::from(sides[0].0)][0];
                 return Ok((!admits(original)).then_some(Path::SignedWithNewKey));
             }

@@ -88,6 +88,7 @@ impl World {
         }
         if self.has_changes && self.dice.percent(40) {
             self.order_a_change(partition);
+            self.replace_a_standing_trip(partition);
             self.dice.percent(25).then(|| self.order_a_revocation(ledger, partition));
         }
         match self.dice.below(100) {

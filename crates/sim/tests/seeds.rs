@@ -86,7 +86,9 @@ fn trips_change_their_suppliers_amid_everything_else() {
     let survey = survey(CHANGING_BIT..CHANGING_BIT + 48, cores(), |_| {});
     let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for path in [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate] {
+    for path in
+        [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate, Path::PoolAdded, Path::LedgerDropped]
+    {
         assert!(survey.coverage.count(path) > 0, "{path:?}");
     }
 }
