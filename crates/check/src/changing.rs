@@ -96,7 +96,9 @@ struct Steps {
 }
 
 /// By the old partition and the change's key.
-fn changes<'h>(writes: &[Write<'h>]) -> HashMap<(Name, &'h str), Steps> {
+type Changes<'h> = HashMap<(Name, &'h str), Steps>;
+
+fn changes<'h>(writes: &[Write<'h>]) -> Changes<'h> {
     let mut all = HashMap::default();
     for (decision, write) in writes.iter().enumerate() {
         if let Some(old) = &write.op.old_trip {
@@ -298,7 +300,7 @@ fn releases_the_rest((finish, outcome): (&Write, &Outcome), booking: &Write, may
 fn check_page(
     (read, page): (&Read, &FeedPage),
     (writes, rules): (&[Write], &Rulebook),
-    (all, bookings): (&HashMap<(Name, &str), Steps>, &HashMap<(Chain, &str), usize>),
+    (all, bookings): (&Changes, &HashMap<(Chain, &str), usize>),
     report: &mut Report,
 ) {
     for change in &page.changes {
