@@ -60,4 +60,11 @@ The room for outcomes is now given back, the tables aren't doubled, and the hist
 
 Each pool with a rule had an entry and a policy of its own in a hash trie, about 200 bytes, and `shared` is a rule. The trie's last level is now a page of 64 pointers, and equal policies in a page are one. That is about 11 bytes a pool where neighbours are alike. The bytes that a side counts for are as before, since blocks depend on them.
 
-With four million pools a validator had 452 MB once they were stocked, and 597 MB three seconds after they were shared. The figure for 0.5.0 is 1,262, and the aim was 550. That is one run of a development build on six cores.
+`benchmarks/many-pools` gave these figures in MB, for a validator and the gateway. Each size is one run of the profile `quick` on six cores. With 0.5.0 a validator had 1,262 for four million, and the aim was 550.
+
+| Pools | Stocked | Three seconds after sharing them | Fifteen seconds later | Restarted, or from a lost disk |
+|--:|--:|--:|--:|--:|
+| 1,000,000 | 126, 108 | 200, 164 | 139, 128 | 124 |
+| 4,000,000 | 393, 363 | 575, 493 | 451, 437 | 430 |
+
+So sharing costs a validator about 14 bytes a pool, beside the 90 of the pool itself. The first look still has what the blocks and a snapshot needed meanwhile.
