@@ -171,9 +171,9 @@ impl FromStr for FeedCursors {
     type Err = OpError;
 
     fn from_str(text: &str) -> Result<FeedCursors, OpError> {
-        let mut parts = text.split(',');
+        let mut parts = text.split([',']);
         parts.next().filter(|&first| first == ALL).ok_or_else(CursorScope::foreign)?;
-        let one = |part: &str| part.split_once('=').and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
+        let one = |part: &str| part.split_once(['=']).and_then(|(id, at)| id.parse().ok().zip(at.parse().ok()));
         let mut positions: BTreeMap<_, FeedCursor> = parts.map(one).collect::<Option<_>>().ok_or_else(not_a_cursor)?;
         Ok(FeedCursors { day: positions.remove(&DAY_ID).map(|day| day.changes.next), positions })
     }
@@ -196,7 +196,7 @@ impl FromStr for FeedCursor {
 
     fn from_str(text: &str) -> Result<FeedCursor, OpError> {
         let mut numbers = [0; FeedCursor::NUMBERS];
-        for (at, part) in text.split('.').enumerate() {
+        for (at, part) in text.split(['.']).enumerate() {
             *numbers.get_mut(at).ok_or_else(not_a_cursor)? = part.parse().map_err(|_| not_a_cursor())?;
         }
         let bookmark = |at: usize| Bookmark { next: numbers[at], gaps_end: numbers[at + 2] };
@@ -221,7 +221,10 @@ impl fmt::Display for FeedCursor {
         ];
         let shown = rest.iter().rposition(|&number| number != 0).map_or(0, |last| last + 1);
         write!(f, "{}", self.changes.next)?;
-        rest[..shown].iter().try_for_each(|number| write!(f, ".{number}"))
+        // A cursor has thousands of these, and most are 0.
+        rest[..shown]
+            .iter()
+            .try_for_each(|&number| if number == 0 { f.write_str(".0") } else { write!(f, ".{number}") })
     }
 }
 

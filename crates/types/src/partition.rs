@@ -11,6 +11,7 @@
 //! | Opened | `0xFFFF`, the count of ledgers as `u8`, the ledgers, the serial as `u64` | `"3+7@0"` |
 //! | An [`Alias`] | like an opened one of a single ledger, with its number as the serial | none |
 
+use std::cmp::Ordering;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,13 +34,15 @@ pub const CHARTERED_FROM: u16 = LISTED_MAX - LEDGERS_MAX as u16;
 
 /// A partition's ledgers, ascending. It is used like a `&[LedgerId]`, but borrows nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(C)]
 pub struct Members {
     count: u8,
     ledgers: [LedgerId; LEDGERS_PER_PARTITION_MAX],
 }
 
 /// Listed partitions sort first, by number. The serials of the same ledgers are neighbours.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[repr(C)]
 pub struct PartitionId {
     /// Empty for a listed partition.
     members: Members,
@@ -189,6 +192,27 @@ impl PartitionId {
     }
 }
 
+/// The order of its fields, in one comparison. A derived one calls `memcmp`, and most tables of a process have this key.
+impl Ord for PartitionId {
+    #[inline]
+    fn cmp(&self, other: &PartitionId) -> Ordering {
+        let rank = |PartitionId { members, ordinal }: &PartitionId| {
+            let mut bytes = [members.count; 16];
+            bytes[1..9].copy_from_slice(&members.ledgers);
+            bytes[9..].copy_from_slice(ordinal);
+            u128::from_be_bytes(bytes)
+        };
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for PartitionId {
+    #[inline]
+    fn partial_cmp(&self, other: &PartitionId) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl Default for PartitionId {
     fn default() -> PartitionId {
         PartitionId::MIN
@@ -265,11 +289,15 @@ impl FromStr for PartitionId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<PartitionId, String> {
-        let parse = || match text.split_once('@') {
+        let parse = || match text.split_once(['@']) {
             None => text.parse().ok().filter(|&number| number < LISTED_MAX).map(PartitionId::listed),
             Some((ledgers, serial)) => {
-                let ledgers = ledgers.splitn(LEDGERS_PER_PARTITION_MAX, '+').map(|ledger| ledger.parse().ok());
-                PartitionId::opened(&ledgers.collect::<Option<Vec<_>>>()?, serial.parse().ok()?)
+                let (mut all, mut count) = ([0; LEDGERS_PER_PARTITION_MAX], 0);
+                for ledger in ledgers.split(['+']) {
+                    *all.get_mut(count)? = ledger.parse().ok()?;
+                    count += 1;
+                }
+                PartitionId::opened(&all[..count], serial.parse().ok()?)
             }
         };
         parse().ok_or_else(|| format!("{text:?} is no partition's id"))
@@ -354,6 +382,13 @@ mod tests {
             assert_eq!((borsh::from_slice(bytes).ok(), text.parse().ok()), (Some(id), Some(id)));
         }
         assert!([PartitionId::MIN, forms[0].0, opened.with_serial(255), opened, PartitionId::MAX].is_sorted());
+    }
+
+    #[test]
+    fn ids_are_in_the_order_of_their_fields() {
+        let texts = ["0", "255", "256", "65534", "0+1@0", "0+1@256", "0+2@1", "1+2@0", "0+1+2@0", "0+1+2+3+4+5+6+9@0"];
+        let ids = Vec::from_iter(texts.iter().map(|text| text.parse().unwrap()).chain([PartitionId::MAX]));
+        assert!(ids.is_sorted_by(|a, b| a < b && (a.members, a.ordinal) < (b.members, b.ordinal)));
     }
 
     #[test]
