@@ -36,6 +36,11 @@ impl Contact {
         }
     }
 
+    /// When the next probe is due, if all have been answered.
+    pub fn holds_until_ms(&self) -> Option<u64> {
+        self.unconfirmed.is_empty().then_some(self.due_ms)
+    }
+
     /// Whether one ledger's quorum has been silent for seconds, or for `None` that of every ledger.
     pub fn is_lost(&self, ledger: Option<LedgerId>, context: &Context) -> bool {
         let is_old = |&(_, begun_ms): &(u64, u64)| context.now_ms > begun_ms + SILENCE_MAX.as_millis() as u64;

@@ -217,6 +217,11 @@ impl<T: Task> Queries<T> {
         Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, query)| query)))
     }
 
+    /// Until then a follower would neither begin a probe, nor be told that the quorums are silent.
+    pub fn in_touch_until_ms(&self) -> Option<u64> {
+        self.contact.holds_until_ms()
+    }
+
     pub fn deadline_ms(&self) -> Option<u64> {
         let at_once = (!self.express.is_empty() || !self.runnable.is_empty()).then_some(0);
         [at_once, self.next_expiry_ms, self.contact.deadline_ms()].into_iter().flatten().min()

@@ -1,6 +1,7 @@
 //! Takes jobs to the partitions' services, and knows which of them are ready.
 
 mod inbox;
+mod index;
 mod job;
 mod parked;
 mod readiness;
@@ -20,12 +21,13 @@ use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::Mutex;
 
+pub use self::index::{Edition, Index};
 pub use self::job::{Job, Recalled, Report, Roll, Statements};
 use self::parked::Parked;
 pub use self::readiness::watch;
 pub use self::route::Route;
 use self::routes::Routes;
-pub use self::synopsis::{Blank, KeyTag, Sought, Synopsis};
+pub use self::synopsis::{Blank, Finding, KeyTag, Sought, Synopsis};
 pub use self::writes::WriteKind;
 use crate::queries::{Query, Step, TURN, Task};
 use crate::reply::Outbox;
@@ -38,6 +40,7 @@ use chimera_admission::Gates;
 pub struct Router {
     shared: Arc<Shared>,
     routes: Routes,
+    pub index: Index,
     parked: Parked,
     growing: Mutex<()>,
     has_caught_up: AtomicBool,
@@ -45,8 +48,8 @@ pub struct Router {
 
 impl Router {
     pub fn new(shared: Arc<Shared>) -> Router {
-        let (routes, parked, growing, has_caught_up) = Default::default();
-        let router = Router { shared, routes, parked, growing, has_caught_up };
+        let (routes, index, parked, growing, has_caught_up) = Default::default();
+        let router = Router { shared, routes, index, parked, growing, has_caught_up };
         router.grow(router.shared.network());
         router
     }

@@ -37,6 +37,7 @@ impl Router {
     fn mark_hung(&self, marked: &mut BTreeSet<PartitionId>) {
         let before = std::mem::replace(marked, troubles::hung(&self.shared));
         before.union(marked).for_each(|id| self.route(*id).hangs.store(marked.contains(id), Relaxed));
+        self.index.note_hung(marked);
     }
 
     /// Jobs may have come before a partition's log failed to open. The next one takes them all back.

@@ -4,24 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_admission::{Client, Permit};
 use chimera_ops::OpError;
-use chimera_types::{LedgerId, Network, PartitionId};
+use chimera_types::{Network, PartitionId};
 
-use super::{Blank, Router, Sought};
+use super::Router;
 use crate::errors;
 use crate::queries::{READ_WORK, Read};
 
 impl Router {
-    /// What a partition would say to a party's read, if its synopsis shows that it has nothing for that.
-    pub fn blank(&self, partition: PartitionId, party: Option<LedgerId>, sought: Sought) -> Option<Blank> {
-        let route = self.routes.get(partition).filter(|route| !route.hangs.load(Relaxed))?;
-        route.synopsis.lock().lacks(party, sought)
-    }
-
-    /// Whether it shows records that a party's feed has yet to pass.
-    pub fn has_backlog(&self, partition: PartitionId, party: Option<LedgerId>, sought: Sought) -> bool {
-        self.routes.get(partition).is_some_and(|route| route.synopsis.lock().has_backlog(party, sought))
-    }
-
     /// The read has an answer of up to so many `items`, and its request had so many `bytes`.
     pub fn admit_read(
         &self,

@@ -7,10 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use chimera_node::SharedReplica;
 use chimera_types::LedgerId;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
 use super::inbox::Inbox;
-use super::synopsis::Synopsis;
 use chimera_admission::Gates;
 
 /// The partition's service keeps the flags up to date.
@@ -35,7 +34,6 @@ pub struct Route {
     /// Changes of validators take turns on a base chain.
     pub succession: Arc<tokio::sync::Mutex<()>>,
     pub inbox: Inbox,
-    pub synopsis: Mutex<Synopsis>,
     pub replica: RwLock<Option<SharedReplica>>,
 }
 

@@ -1,19 +1,19 @@
 //! What a read of all partitions needs to know of one, so that it visits only those with something to say.
 //!
-//! A gateway keeps a *synopsis* of each partition on its route: which keys its parties have used there, and where their last
-//! change is. It stands for a read only where that would find nothing, and only while nothing is unusual about the partition.
-//! So every answer, refusal and wait still comes from a partition's own thread.
+//! A *synopsis* says where a party's last change in a partition is. It stands for a read only where that would find nothing,
+//! and exists only while nothing is unusual about the partition. So every answer, refusal and wait still comes from a
+//! partition's own thread.
 
-use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
+use std::time::Instant;
 
 use chimera_ops::wire::Key;
 use chimera_ops::{Bookmark, FeedCursor};
-use chimera_types::{Height, LedgerId};
+use chimera_types::Height;
 
 /// Stands for a key. Two that share one cost a needless visit, and no client can make them collide.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyTag(u32);
 
 impl KeyTag {
@@ -23,16 +23,13 @@ impl KeyTag {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Synopsis {
-    /// `None` while a read must visit the partition.
-    pub height: Option<Height>,
-    /// Where the feed of each party ends whose records are here. `None` stands for the account.
-    pub ends: Vec<(Option<LedgerId>, FeedCursor)>,
-    /// No record from this one on is of those parties, or may have been pruned.
+    pub blank: Blank,
+    /// No record from this one on is of the gateway's parties, or may have been pruned.
     pub quiet_from: u64,
-    pub pruned_ms: Option<u64>,
-    pub keys: HashSet<KeyTag>,
+    /// Its quorums have answered a follower's last probe, and this is when the next is due.
+    pub in_touch_until: Option<Instant>,
 }
 
 /// What a read seeks in a partition.
@@ -40,9 +37,12 @@ pub struct Synopsis {
 pub enum Sought {
     Key(KeyTag),
     ChangesFrom(FeedCursor),
+    /// The same for a follower, who must also learn at this time whether the quorums still answer.
+    NewsFrom(FeedCursor, Instant),
 }
 
 /// All that a partition would have said, where it has none of that.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Blank {
     /// Every ledger has decided this height, and no other.
     pub height: Height,
@@ -50,47 +50,75 @@ pub struct Blank {
     pub pruned_ms: Option<u64>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Finding {
+    Blank(Blank),
+    /// Nothing is unusual, and there are records that the feed has yet to pass.
+    Backlog,
+    /// Only a visit tells.
+    Unknown,
+}
+
 impl Synopsis {
-    pub fn has_backlog(&self, party: Option<LedgerId>, sought: Sought) -> bool {
-        let is_before = matches!(sought, Sought::ChangesFrom(start) if start.changes.next < self.quiet_from);
-        is_before && self.height.is_some() && self.ends.iter().any(|(of, _)| *of == party)
+    pub(super) fn answer(&self, sought: Sought, may_have: impl FnOnce(KeyTag) -> bool) -> Finding {
+        match sought {
+            Sought::Key(tag) if !may_have(tag) => Finding::Blank(self.blank),
+            Sought::ChangesFrom(start) if self.has_nothing_from(start) => Finding::Blank(self.blank),
+            Sought::ChangesFrom(start) if start.changes.next < self.quiet_from => Finding::Backlog,
+            Sought::NewsFrom(start, now) if Some(now) < self.in_touch_until && self.has_nothing_from(start) => {
+                Finding::Blank(self.blank)
+            }
+            _ => Finding::Unknown,
+        }
     }
 
-    pub fn lacks(&self, party: Option<LedgerId>, sought: Sought) -> Option<Blank> {
-        let (height, &(_, end)) = (self.height?, self.ends.iter().find(|(of, _)| *of == party)?);
-        let lacks = match sought {
-            Sought::Key(tag) => !self.keys.contains(&tag),
-            Sought::ChangesFrom(FeedCursor::NOW) => true,
-            Sought::ChangesFrom(FeedCursor::START) => self.quiet_from == 0 && end.moves.next == 0,
-            Sought::ChangesFrom(start) => {
+    fn has_nothing_from(&self, start: FeedCursor) -> bool {
+        let end = self.blank.feed_end;
+        match start {
+            FeedCursor::NOW => true,
+            FeedCursor::START => self.quiet_from == 0 && end.moves.next == 0,
+            _ => {
                 let is_quiet = (self.quiet_from..=end.changes.next).contains(&start.changes.next);
                 is_quiet && FeedCursor { changes: Bookmark { next: end.changes.next, ..start.changes }, ..start } == end
             }
-        };
-        lacks.then_some(Blank { height, feed_end: end, pruned_ms: self.pruned_ms })
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    fn cursor(text: &str) -> FeedCursor {
+        text.parse().unwrap()
+    }
+
+    fn synopsis() -> Synopsis {
+        let blank = Blank { height: 4, feed_end: cursor("9.0.0.0.0.1"), pruned_ms: None };
+        Synopsis { blank, quiet_from: 5, in_touch_until: None }
+    }
 
     #[test]
     fn it_stands_only_for_a_cursor_that_has_passed_the_last_change_in_this_very_history() {
-        let cursor = |text: &str| text.parse::<FeedCursor>().unwrap();
-        let ends = vec![(None, cursor("9.0.0.0.0.1"))];
-        let mut synopsis = Synopsis { height: Some(4), ends, quiet_from: 5, ..Synopsis::default() };
-        let lacks =
-            |synopsis: &Synopsis, party, text| synopsis.lacks(party, Sought::ChangesFrom(cursor(text))).is_some();
-        assert!(["5.0.0.0.0.1", "9.0.0.0.0.1"].iter().all(|text| lacks(&synopsis, None, text)));
+        let answer = |start| synopsis().answer(Sought::ChangesFrom(start), |_| true);
+        let lacks = |text: &&str| answer(cursor(text)) == Finding::Blank(synopsis().blank);
+        assert!(["5.0.0.0.0.1", "9.0.0.0.0.1"].iter().all(lacks));
         let others = ["4.0.0.0.0.1", "10.0.0.0.0.1", "9", "9.0.0.0.0.2", "9.0.0.0.1.1", "6.0.8.0.0.1", "9.1.0.0.0.1"];
-        assert!(!others.iter().any(|text| lacks(&synopsis, None, text)));
-        assert!(!lacks(&synopsis, Some(0), "9.0.0.0.0.1"));
-        let has_backlog = |(party, start)| synopsis.has_backlog(party, Sought::ChangesFrom(start));
-        let starts =
-            [(None, FeedCursor::START), (None, cursor("5")), (None, FeedCursor::NOW), (Some(0), FeedCursor::START)];
-        assert_eq!(starts.map(has_backlog), [true, false, false, false]);
-        synopsis.height = None;
-        assert!(!lacks(&synopsis, None, "9.0.0.0.0.1"));
+        assert!(!others.iter().any(lacks));
+        let starts = [FeedCursor::START, cursor("5"), FeedCursor::NOW];
+        assert_eq!(starts.map(|start| answer(start) == Finding::Backlog), [true, false, false]);
+    }
+
+    #[test]
+    fn it_stands_for_a_follower_only_between_an_answered_probe_and_the_next() {
+        let (now, end) = (Instant::now(), synopsis().blank.feed_end);
+        let stands = |(in_touch_until, start)| {
+            Synopsis { in_touch_until, ..synopsis() }.answer(Sought::NewsFrom(start, now), |_| true) != Finding::Unknown
+        };
+        let later = Some(now + Duration::from_secs(1));
+        let cases = [(later, end), (later, FeedCursor::START), (Some(now), end), (None, end)];
+        assert_eq!(cases.map(stands), [true, false, false, false]);
     }
 }

@@ -160,7 +160,7 @@ impl Turn<'_> {
     }
 
     fn observe(&mut self, output: &Output) {
-        self.parts.indexer.observe(output, || self.router.route(self.context.partition));
+        self.parts.indexer.observe(output, &self.router.index, self.context.partition);
         let (Parts { batchers, pulls, queries, appellant, roster, .. }, context) =
             (&mut *self.parts, &mut self.context);
         if let Output::RollCall { from, bytes } = output {
@@ -239,7 +239,7 @@ impl Turn<'_> {
             self.flags.invalidate();
         }
         reporter.turn(route, batchers, roster, context);
-        indexer.turn(route, context);
+        indexer.turn(&self.router.index, route, queries.in_touch_until_ms(), context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
             self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);
         }
@@ -251,7 +251,7 @@ impl Drop for Service {
         let route = self.router.route(self.partition);
         route.inbox.watch(false);
         *route.replica.write() = None;
-        *route.synopsis.lock() = Default::default();
+        self.parts.indexer.start_over(&self.router.index, self.partition);
         route.parties.values().for_each(|party| party.ready.store(false, Relaxed));
         // A gateway goes on running while it starts a partition afresh.
         let Parts { batchers, pulls, queries, .. } = std::mem::take(&mut self.parts);

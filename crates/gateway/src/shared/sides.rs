@@ -3,6 +3,8 @@
 //! That is all that a gateway needs to find them again after a restart, or on an empty disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use chimera_types::{LedgerId, PartitionId};
@@ -38,11 +40,13 @@ pub struct Sides {
     /// The partitions whose own state shows that all members have told them of the account. A new gateway can't hear that
     /// from a dark member's base chain.
     introduced: RwLock<BTreeSet<PartitionId>>,
+    version: AtomicU64,
 }
 
 impl Sides {
     pub fn note_base(&self, ledger: LedgerId, base: Base) {
         self.bases.write().insert(ledger, base);
+        self.version.fetch_add(1, SeqCst);
     }
 
     pub fn is_left(&self, ledger: LedgerId) -> bool {
@@ -52,6 +56,12 @@ impl Sides {
     pub fn note(&self, ledger: LedgerId, known: Known, partition: PartitionId) {
         self.of_account.write().extend((known == Known::Account).then_some(partition));
         self.readable.write().entry((ledger, known, partition)).or_insert_with(Instant::now);
+        self.version.fetch_add(1, SeqCst);
+    }
+
+    /// It grows after each change to what [`Sides::of_party`] gives.
+    pub fn version(&self) -> u64 {
+        self.version.load(SeqCst)
     }
 
     pub fn has(&self, ledger: LedgerId, known: Known, partition: PartitionId) -> bool {
@@ -72,23 +82,27 @@ impl Sides {
     }
 
     /// All that an operator's base chain has opened, or for `None` that any has told of the account. Each comes with whether
-    /// this process has its charters.
-    pub fn of_party(&self, operator: Option<LedgerId>) -> BTreeMap<PartitionId, bool> {
+    /// this process has its charters. Of one that comes twice, the last counts.
+    pub fn of_party(&self, operator: Option<LedgerId>) -> Vec<(PartitionId, bool)> {
         let is_own = |ledger, known| operator.map_or(known == Known::Account, |own| own == ledger);
         let mut unreadable = Vec::new();
         // A side becomes readable before it ceases to be unreadable, so in this order none is missed.
         for (&ledger, base) in self.bases.read().iter() {
             unreadable.extend(base.unreadable.iter().filter(|side| is_own(ledger, side.0)).map(|side| (side.1, false)));
         }
-        let mut all: BTreeMap<_, _> = match operator {
+        let mut all: Vec<_> = match operator {
             None => self.of_account.read().iter().map(|&partition| (partition, true)).collect(),
             Some(own) => {
-                let keys = (own, Known::Side, PartitionId::MIN)..=(own, Known::Account, PartitionId::MAX);
+                let keys = (own, Known::Side, PartitionId::MIN)..=(own, Known::Side, PartitionId::MAX);
                 self.readable.read().range(keys).map(|(&(.., partition), _)| (partition, true)).collect()
             }
         };
         all.extend(unreadable);
         all
+    }
+
+    pub fn count_of_party(&self, operator: Option<LedgerId>) -> usize {
+        operator.map_or_else(|| self.of_account.read().len(), |ledger| self.count(ledger))
     }
 
     pub fn count(&self, ledger: LedgerId) -> usize {

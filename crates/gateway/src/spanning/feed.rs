@@ -21,6 +21,7 @@ use crate::errors;
 use crate::queries::PROBE_INTERVAL_MS;
 use crate::router::Sought;
 use crate::shared::Phase;
+use crate::troubles::is_out_of_touch;
 
 /// How often a follower asks the partitions again that gave no answer.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,7 +52,7 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
     let mut page = Page { cursors: starts.unwrap_or_default(), ..Page::default() };
 
     let how = if feed.follow && !is_from_now { AT_ONCE } else { (span.consistency(), PART_WAIT_MAX) };
-    let partitions = records.partitions().len();
+    let partitions = records.count();
     // Each gives a change at least, or else passes some refusals.
     records.visits_max = limit.max(VISITS_MIN);
     let witnesses = if feed.follow { witnesses(span, &records) } else { BTreeSet::new() };
@@ -60,7 +61,7 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
         false => page.part(feed, partition, limit / partitions.max(1), false),
     };
     let first = (first, |partition| {
-        Some(if is_from_now { Sought::ChangesFrom(FeedCursor::NOW) } else { page.sought(partition) })
+        Some(Sought::ChangesFrom(if is_from_now { FeedCursor::NOW } else { page.position(partition) }))
     });
     let mut parts = records.read_all(&first, how).await?;
     let mut passed_over = BTreeSet::new();
@@ -76,7 +77,7 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
             // With `overlap`, only a `latest` part vouches that no committed change comes after it.
             let how = if span.request.assurance == Some(Assurance::Overlap) { how } else { AT_ONCE };
             let part = (|partition| page.part(feed, partition, room / page.unfinished.len(), false), |_| None);
-            parts = match records.read(|_, partition| page.unfinished.contains(&partition), &part, how).await {
+            parts = match records.read(&page.unfinished, &part, how).await {
                 Err(failure) if failure.is(ErrorCode::Overloaded) => break,
                 parts => parts?,
             };
@@ -96,12 +97,17 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
             }
             let share = room / advanced.as_ref().map_or(partitions, BTreeSet::len).max(1);
             let has_advanced = |partition| advanced.as_ref().is_none_or(|some| some.contains(&partition));
-            let is_due = |records: &Records, partition| has_advanced(partition) || !records.is_settled(partition);
+            let mut due = records.unsettled();
+            due.extend(advanced.clone().unwrap_or_else(|| records.partitions().collect()));
             // Many may come back at once, and those that have more are then asked again.
             let share = |partition| if has_advanced(partition) { share } else { 1 };
             let part = |partition| page.part(feed, partition, share(partition), witnesses.contains(&partition));
-            let sought = |partition| (!witnesses.contains(&partition)).then(|| page.sought(partition));
-            parts = records.read(is_due, &(part, sought), AT_ONCE).await?;
+            let sought = |id| match witnesses.contains(&id) {
+                true if is_out_of_touch(span.shared(), id) => None,
+                true => Some(Sought::NewsFrom(page.position(id), Instant::now().into_std())),
+                false => Some(Sought::ChangesFrom(page.position(id))),
+            };
+            parts = records.read(&due, &(part, sought), AT_ONCE).await?;
         } else {
             break;
         }
@@ -111,11 +117,11 @@ pub async fn page(span: &Span, feed: &Feed, permit: &mut Permit) -> Answered {
         if !page.has_news() && !witnesses.iter().any(|&witness| records.has_answered(witness)) {
             return Err(errors::behind().into());
         }
-        let is_cut_off = |&partition: &_| {
-            bases(span, partition).all(|base| witnesses.contains(&base) && passed_over.contains(&base))
-        };
-        let answered = records.partitions().into_keys().filter(|&partition| records.has_answered(partition));
-        passed_over.extend(Vec::from_iter(answered.filter(is_cut_off)));
+        let silent = BTreeSet::from_iter(witnesses.intersection(&passed_over).copied());
+        let is_cut_off = |&id: &_| records.has_answered(id) && bases(span, id).all(|base| silent.contains(&base));
+        if !silent.is_empty() {
+            passed_over.extend(records.partitions().filter(is_cut_off));
+        }
     }
     let is_awaited = |&partition: &PartitionId| !records.is_settled(partition);
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -140,13 +146,14 @@ fn bases(span: &Span, partition: PartitionId) -> impl Iterator<Item = PartitionI
 fn witnesses(span: &Span, records: &Records) -> BTreeSet<PartitionId> {
     let runs = |partition| span.shared().runs(partition);
     let is_witness = |&own: &PartitionId| runs(own) && bases(span, own).all(|base| base == own || !runs(base));
-    records.partitions().into_keys().filter(|partition| !partition.is_opened()).filter(is_witness).collect()
+    records.partitions().take_while(|partition| !partition.is_opened()).filter(is_witness).collect()
 }
 
 /// Where a partition's quorums are silent, `now` is the end of this node's copy, which skips no later change. One that the
 /// node doesn't run gets no position.
 async fn last_known_ends(span: &Span, records: &mut Records<'_>, part: &impl Part) -> Answered<Parts> {
-    let parts = records.read(|records, partition| !records.is_settled(partition), part, AT_ONCE).await?;
+    let due = records.unsettled();
+    let parts = records.read(&due, part, AT_ONCE).await?;
     let lacking = records.missed().find(|&(id, _)| span.shared().runs(id) && !records.is_settled(id));
     lacking.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
 }
@@ -198,8 +205,8 @@ impl Page {
         !(self.change_count == 0 && self.moves.is_empty()) || self.pruned_ms.is_some()
     }
 
-    fn sought(&self, partition: PartitionId) -> Sought {
-        Sought::ChangesFrom(self.cursors.positions.get(&partition).copied().unwrap_or(FeedCursor::START))
+    fn position(&self, partition: PartitionId) -> FeedCursor {
+        self.cursors.positions.get(&partition).copied().unwrap_or(FeedCursor::START)
     }
 
     fn part(&self, feed: &Feed, partition: PartitionId, share: usize, follow: bool) -> Operation {

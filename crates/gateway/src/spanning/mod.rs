@@ -42,7 +42,7 @@ pub fn begin(
     }
     let span = Span::new(request, router.clone(), client, Gathering::new(&reply.mailbox))?;
     let parts = match span.request.op {
-        Operation::ReadBooking(_) | Operation::Feed(_) => Records::new(&span)?.partitions().len(),
+        Operation::ReadBooking(_) | Operation::Feed(_) => Records::count_for(&span)?,
         _ => span.cited().count(),
     };
     let mut permit = gate.enter(client, READ_WORK * (u64::from(items) + parts as u64), bytes);

@@ -3,9 +3,9 @@
 //! Each partition that is listed, or that a base chain or the request names, is accounted for. It has answered, or can have
 //! no records of the party, or is *missed* for a reason. No read may take a missed one for an empty one.
 //!
-//! Most have nothing for a read, and their synopses answer for them. For a `latest` one, a single round confirms all those.
+//! Most have nothing for a read, and the index answers for them. For a `latest` one, a single round confirms all those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::span::{Answered, Failure, PART_WAIT_MAX, Span};
 use crate::errors;
 use crate::queries::Subject;
-use crate::router::{Blank, Sought};
+use crate::router::{Blank, Finding, Sought};
 use crate::shared::Known;
 
 /// How fresh a part must be, and how long it may take.
@@ -61,12 +61,21 @@ pub struct Records<'a> {
     span: &'a Span,
     /// `None` stands for the account.
     operator: Option<LedgerId>,
-    fates: BTreeMap<PartitionId, Fate>,
+    /// The party's partitions in order, by what the base chains had told this node at that version of its sides.
+    list: Vec<Entry>,
+    version: Option<u64>,
     /// How many of the partitions that have something for it one read visits.
     pub visits_max: usize,
 }
 
+struct Entry {
+    partition: PartitionId,
+    has_charters: bool,
+    fate: Fate,
+}
+
 enum Fate {
+    Unread,
     Answered,
     /// A member's base chain has answered, and hasn't told it of the account.
     Unused,
@@ -80,10 +89,26 @@ impl Fate {
     fn failure(&self) -> Option<&Failure> {
         if let Fate::Missed(failure) = self { Some(failure) } else { None }
     }
+
+    fn is_settled(&self) -> bool {
+        matches!(self, Fate::Answered) || self.failure().is_some_and(|failure| failure.is(ErrorCode::Unauthorized))
+    }
 }
 
 impl<'a> Records<'a> {
     pub fn new(span: &'a Span) -> Result<Records<'a>, OpError> {
+        let mut records = Records::unlisted(span)?;
+        records.relist();
+        Ok(records)
+    }
+
+    /// About how many partitions a read is of.
+    pub fn count_for(span: &'a Span) -> Result<usize, OpError> {
+        let records = Records::unlisted(span)?;
+        Ok(records.listed().count() + span.shared().sides.count_of_party(records.operator) + span.lacking.len())
+    }
+
+    fn unlisted(span: &'a Span) -> Result<Records<'a>, OpError> {
         let operator =
             span.request.op.operator_role().map(|name| ledger_named(&span.network, "ledger", name)).transpose()?;
         match operator.map(|ledger| span.network.base_chain(ledger)) {
@@ -92,16 +117,52 @@ impl<'a> Records<'a> {
                 "partition",
                 "is needed at a validator, which has only its own ledgers' partitions",
             )),
-            _ => Ok(Records { span, operator, fates: BTreeMap::new(), visits_max: usize::MAX }),
+            _ => Ok(Records { span, operator, list: Vec::new(), version: None, visits_max: usize::MAX }),
         }
     }
 
-    /// The party's partitions, by what the base chains have told this node so far, and whether it has their charters.
-    pub fn partitions(&self) -> BTreeMap<PartitionId, bool> {
-        let mut all = self.span.shared().sides.of_party(self.operator);
-        all.extend(self.span.network.partitions().filter(|&listed| self.concerns(listed)).map(|listed| (listed, true)));
-        all.extend(self.span.lacking.iter().filter(|&&one| self.concerns(one)).map(|&one| (one, false)));
-        all
+    /// Takes in the partitions that the base chains have named since.
+    fn relist(&mut self) {
+        let (span, version) = (self.span, Some(self.span.shared().sides.version()));
+        if std::mem::replace(&mut self.version, version) == version {
+            return;
+        }
+        let mut all = Vec::from_iter(self.listed().map(|listed| (listed, true)));
+        all.extend(span.shared().sides.of_party(self.operator));
+        all.extend(span.lacking.iter().filter(|&&one| self.concerns(one)).map(|&one| (one, false)));
+        let unread = |(partition, has_charters)| Entry { partition, has_charters, fate: Fate::Unread };
+        self.list.extend(all.into_iter().map(unread));
+        self.list.sort_by_key(|entry| entry.partition);
+        self.list.dedup_by(|later, first| {
+            let is_same = later.partition == first.partition;
+            first.has_charters = if is_same { later.has_charters } else { first.has_charters };
+            is_same
+        });
+    }
+
+    fn listed(&self) -> impl Iterator<Item = PartitionId> {
+        self.span.network.partitions().filter(|&listed| self.concerns(listed))
+    }
+
+    pub fn count(&self) -> usize {
+        self.list.len()
+    }
+
+    /// In order, so the listed ones come first.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.list.iter().map(|entry| entry.partition)
+    }
+
+    fn place(&self, partition: PartitionId) -> Option<usize> {
+        self.list.binary_search_by_key(&partition, |entry| entry.partition).ok()
+    }
+
+    fn places(&self, is_due: impl Fn(&Fate) -> bool) -> Vec<usize> {
+        (0..self.list.len()).filter(|&at| is_due(&self.list[at].fate)).collect()
+    }
+
+    fn fate(&self, partition: PartitionId) -> &Fate {
+        self.place(partition).map_or(&Fate::Unread, |at| &self.list[at].fate)
     }
 
     fn concerns(&self, partition: PartitionId) -> bool {
@@ -109,22 +170,21 @@ impl<'a> Records<'a> {
     }
 
     pub fn has_answered(&self, partition: PartitionId) -> bool {
-        matches!(self.fates.get(&partition), Some(Fate::Answered))
+        matches!(self.fate(partition), Fate::Answered)
     }
 
     /// Whether another read would tell no more until it has advanced.
     pub fn is_settled(&self, partition: PartitionId) -> bool {
-        let failure = self.fates.get(&partition).and_then(Fate::failure);
-        self.has_answered(partition) || failure.is_some_and(|failure| failure.is(ErrorCode::Unauthorized))
+        self.fate(partition).is_settled()
     }
 
     pub fn has_deferred(&self) -> bool {
-        self.fates.values().any(|fate| matches!(fate, Fate::Deferred))
+        self.list.iter().any(|entry| matches!(entry.fate, Fate::Deferred))
     }
 
     /// Those that may have records which weren't read.
     pub fn missed(&self) -> impl Iterator<Item = (PartitionId, &Failure)> {
-        self.fates.iter().filter_map(|(&id, fate)| Some((id, fate.failure()?)))
+        self.list.iter().filter_map(|entry| Some((entry.partition, entry.fate.failure()?)))
     }
 
     /// Fails unless the answers include all that the request cites.
@@ -142,13 +202,13 @@ impl<'a> Records<'a> {
             (how.0, if span.cites(partition) { Duration::MAX } else { how.1 })
         };
         // The base chains are among the first to be read, so the second list is as fresh as their answers.
-        let mut parts = self.read_each(self.partitions(), part, how).await?;
-        let mut rest = self.partitions();
-        rest.retain(|partition, _| matches!(self.fates.get(partition), None | Some(Fate::Unused)));
+        let mut parts = self.read_each(self.places(|_| true), part, how).await?;
+        self.relist();
+        let rest = self.places(|fate| matches!(fate, Fate::Unread | Fate::Unused));
         parts.extend(self.read_each(rest, part, how).await?);
         for partition in cited {
-            let unlisted = (!self.fates.contains_key(&partition)).then(|| self.fate_of_stranger(partition));
-            if let Some(failure) = self.fates.get(&partition).or(unlisted.as_ref()).and_then(Fate::failure) {
+            let unlisted = matches!(self.fate(partition), Fate::Unread).then(|| self.fate_of_stranger(partition));
+            if let Some(failure) = unlisted.as_ref().unwrap_or(self.fate(partition)).failure() {
                 return Err(failure.clone());
             }
         }
@@ -156,82 +216,86 @@ impl<'a> Records<'a> {
         failure.map_or(Ok(parts), |(_, failure)| Err(failure.clone()))
     }
 
-    /// Reads some of them again. They have reached what the request cites, so none is indispensable any more.
-    pub async fn read(
-        &mut self,
-        is_due: impl Fn(&Self, PartitionId) -> bool,
-        part: &impl Part,
-        how: How,
-    ) -> Answered<Parts> {
-        let mut due = self.partitions();
-        due.retain(|&partition, _| is_due(self, partition));
+    /// Reads these again. They have reached what the request cites, so none is indispensable any more.
+    pub async fn read(&mut self, due: &BTreeSet<PartitionId>, part: &impl Part, how: How) -> Answered<Parts> {
+        let due = due.iter().filter_map(|&partition| self.place(partition)).collect();
         self.read_each(due, part, |_| how).await
     }
 
+    /// Those that another read may tell more of although they haven't advanced, with any that are new.
+    pub fn unsettled(&mut self) -> BTreeSet<PartitionId> {
+        self.relist();
+        self.list.iter().filter(|entry| !entry.fate.is_settled()).map(|entry| entry.partition).collect()
+    }
+
+    /// Reads the partitions at these places of the list.
     async fn read_each(
         &mut self,
-        partitions: BTreeMap<PartitionId, bool>,
+        due: Vec<usize>,
         part: &impl Part,
         how: impl Fn(PartitionId) -> How,
     ) -> Answered<Parts> {
-        let (span, mut asked, mut strange, mut parts) = (self.span, Vec::new(), Vec::new(), Parts::default());
-        let mut unconfirmed = Vec::new();
-        for (partition, has_charters) in partitions {
-            if !(has_charters && span.network.knows(partition)) {
-                self.fates.insert(partition, Fate::Missed(span.failure_in(partition, errors::lacks_addition().into())));
-            } else if let Some(blank) = self.blank(partition, part) {
-                match how(partition).0 {
-                    Consistency::Local => parts.blanks.push((partition, blank)),
-                    // One ledger's word would do for it, which a round for all doesn't tell.
-                    _ if span.request.assurance == Some(Assurance::Overlap) => asked.push(partition),
-                    _ => unconfirmed.push(partition),
+        let (span, mut parts) = (self.span, Parts::default());
+        let [mut asked, mut strange, mut behindhand, mut unconfirmed] = [const { Vec::new() }; _];
+        for (finding, at) in self.consult(&due, part).into_iter().zip(due) {
+            let Entry { partition, has_charters, .. } = self.list[at];
+            match finding {
+                _ if !(has_charters && span.network.knows(partition)) => {
+                    self.list[at].fate = Fate::Missed(span.failure_in(partition, errors::lacks_addition().into()));
                 }
-            } else if self.strangers(partition).is_empty() {
-                asked.push(partition);
-            } else {
-                strange.push(partition);
+                Finding::Blank(blank) if how(partition).0 == Consistency::Local => {
+                    self.take_blank(at, blank, &mut parts)
+                }
+                // One ledger's word would do for it, which a round for all doesn't tell.
+                Finding::Blank(_) if span.request.assurance == Some(Assurance::Overlap) => asked.push(at),
+                Finding::Blank(_) => unconfirmed.push(at),
+                _ if !self.strangers(partition).is_empty() => strange.push(at),
+                Finding::Backlog if partition.is_opened() => behindhand.push(at),
+                _ => asked.push(at),
             }
         }
-        self.defer_surplus(&mut asked, part);
+        asked.extend(self.defer_surplus(behindhand));
         let (this, began) = (&*self, Instant::now());
-        let visit = |id, waited| {
+        let visit = |at: usize, waited| {
+            let id = this.list[at].partition;
             let ((consistency, wait_max), op) = (how(id), part.op(id));
-            async move { (this.read_one(id, op, (consistency, wait_max.saturating_sub(waited))).await, id) }
+            async move { (this.read_one(id, op, (consistency, wait_max.saturating_sub(waited))).await, at) }
         };
         let others = async {
             let (blanks, rest) = this.confirm(unconfirmed, part).await;
-            (blanks, join_all(Vec::from_iter(rest.into_iter().map(|id| visit(id, began.elapsed())))).await)
+            (blanks, join_all(Vec::from_iter(rest.into_iter().map(|at| visit(at, began.elapsed())))).await)
         };
-        let visits = Vec::from_iter(asked.into_iter().map(|id| visit(id, Duration::ZERO)));
+        let visits = Vec::from_iter(asked.into_iter().map(|at| visit(at, Duration::ZERO)));
         let (answers, (blanks, late_answers)) = join(join_all(visits), others).await;
-        parts.blanks.extend(blanks);
-        self.fates.append(&mut parts.blanks.iter().map(|&(partition, _)| (partition, Fate::Answered)).collect());
-        for (answer, partition) in answers.into_iter().chain(late_answers) {
-            let fate = match answer {
+        blanks.into_iter().for_each(|(at, blank)| self.take_blank(at, blank, &mut parts));
+        for (answer, at) in answers.into_iter().chain(late_answers) {
+            self.list[at].fate = match answer {
                 Ok(answer) => {
-                    parts.answers.push((partition, answer));
+                    parts.answers.push((self.list[at].partition, answer));
                     Fate::Answered
                 }
                 Err(failure) if ends_all(&failure) => return Err(failure),
                 Err(failure) => Fate::Missed(failure),
             };
-            self.fates.insert(partition, fate);
         }
-        for partition in strange {
-            match self.strangers(partition).is_empty() {
-                // It has been told of the account meanwhile, and is read next.
-                true => self.fates.remove(&partition),
-                false => self.fates.insert(partition, self.fate_of_stranger(partition)),
-            };
+        for at in strange {
+            let partition = self.list[at].partition;
+            // One that has been told of the account meanwhile is read next.
+            let is_known = self.strangers(partition).is_empty();
+            self.list[at].fate = if is_known { Fate::Unread } else { self.fate_of_stranger(partition) };
         }
         Ok(parts)
     }
 
-    fn blank(&self, partition: PartitionId, part: &impl Part) -> Option<Blank> {
-        self.span
-            .router
-            .blank(partition, self.operator, part.sought(partition)?)
-            .filter(|_| !self.is_doubted(partition))
+    fn consult(&self, places: &[usize], part: &impl Part) -> Vec<Finding> {
+        let question = |id| (id, part.sought(id).filter(|_| !self.is_doubted(id)));
+        let questions = Vec::from_iter(places.iter().map(|&at| question(self.list[at].partition)));
+        self.span.router.index.consult(self.operator, &questions)
+    }
+
+    fn take_blank(&mut self, at: usize, blank: Blank, parts: &mut Parts) {
+        self.list[at].fate = Fate::Answered;
+        parts.blanks.push((self.list[at].partition, blank));
     }
 
     /// Whether it must be visited, whatever its synopsis says.
@@ -241,39 +305,33 @@ impl<'a> Records<'a> {
             || (!partition.is_opened() && self.span.shared().health.is_turned_away_from(partition))
     }
 
-    /// It draws lots, so that none is starved. Those that may be in trouble stay, since the answer must name them.
-    fn defer_surplus(&mut self, asked: &mut Vec<PartitionId>, part: &impl Part) {
-        if asked.len() <= self.visits_max {
-            return;
+    /// Returns those to visit now. It draws lots, so that none is starved.
+    fn defer_surplus(&mut self, mut behindhand: Vec<usize>) -> Vec<usize> {
+        if behindhand.len() > self.visits_max {
+            let lots = RandomState::new();
+            behindhand.sort_by_cached_key(|at| lots.hash_one(at));
+            behindhand.drain(self.visits_max..).for_each(|at| self.list[at].fate = Fate::Deferred);
         }
-        let may_wait = |&mut id: &mut PartitionId| {
-            let has_backlog = |sought| self.span.router.has_backlog(id, self.operator, sought);
-            id.is_opened() && !self.is_doubted(id) && part.sought(id).is_some_and(has_backlog)
-        };
-        let (mut surplus, lots) = (Vec::from_iter(asked.extract_if(.., may_wait)), RandomState::new());
-        surplus.sort_by_cached_key(|id| lots.hash_one(id));
-        asked.extend(surplus.drain(..self.visits_max.min(surplus.len())));
-        self.fates.extend(surplus.into_iter().map(|id| (id, Fate::Deferred)));
+        behindhand
     }
 
     /// Has one round confirm that the synopses of these are the latest. Returns their blanks, and those to visit after all.
-    async fn confirm(
-        &self,
-        partitions: Vec<PartitionId>,
-        part: &impl Part,
-    ) -> (Vec<(PartitionId, Blank)>, Vec<PartitionId>) {
+    async fn confirm(&self, places: Vec<usize>, part: &impl Part) -> (Vec<(usize, Blank)>, Vec<usize>) {
         let (mut blanks, mut rest, (done, is_done)) = (Vec::new(), Vec::new(), oneshot::channel());
-        let Some(node) = self.span.shared().node().filter(|_| !partitions.is_empty()) else {
-            return (blanks, partitions);
+        let Some(node) = self.span.shared().node().filter(|_| !places.is_empty()) else {
+            return (blanks, places);
         };
+        let partitions = places.iter().map(|&at| self.list[at].partition).collect();
         let round = node.confirm(partitions, move || _ = done.send(()));
         // A visit says why a partition is silent, and needs the other half of the time to find that out.
         let patience = PART_WAIT_MAX.min(self.span.deadline - Instant::now()) / 2;
         _ = tokio::time::timeout(patience, is_done).await;
-        for (partition, height) in round.heights() {
-            match self.blank(partition, part).filter(|blank| height.is_some_and(|height| height <= blank.height)) {
-                Some(blank) => blanks.push((partition, blank)),
-                None => rest.push(partition),
+        for (((_, height), finding), at) in round.heights().into_iter().zip(self.consult(&places, part)).zip(places) {
+            match finding {
+                Finding::Blank(blank) if height.is_some_and(|height| height <= blank.height) => {
+                    blanks.push((at, blank))
+                }
+                _ => rest.push(at),
             }
         }
         (blanks, rest)
@@ -308,7 +366,7 @@ impl<'a> Records<'a> {
         if self.operator.is_none() && bases.iter().any(|&base| self.has_answered(base)) {
             return Fate::Unused;
         }
-        let failure = bases.iter().find_map(|base| self.fates.get(base)?.failure()).cloned();
+        let failure = bases.iter().find_map(|&base| self.fate(base).failure()).cloned();
         Fate::Missed(self.span.failure_in(partition, failure.unwrap_or_else(|| errors::behind().into())))
     }
 }

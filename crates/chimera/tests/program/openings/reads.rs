@@ -219,6 +219,39 @@ fn a_party_finds_its_bookings_and_follows_them_without_naming_a_partition() {
 }
 
 #[test]
+fn a_gateway_finds_every_key_and_resumes_a_feed_after_a_restart_and_on_an_empty_disk() {
+    let net = up_with(APART, "1");
+    let (gateway, control) = (net.manifest().gateways[0].clone(), |request| _ = net.control().ask(request).unwrap());
+    let whole = |cursor: &Value| {
+        let page = |page: Value| {
+            Some(first_answer(&net, &page)).filter(|it| it["passed_over"].is_null() && it["status"] == "ok")
+        };
+        let ask = |request: Value| eventually("a page of all", || page(request.clone()));
+        whole_feed(ask, json!({"op": "feed", "limit": 2, "consistency": "local", "cursor": cursor}))
+    };
+    let bookings = [("a", "air+bus"), ("b", "hotel"), ("c", "hotel+rail"), ("d", "air+bus")];
+    bookings[..2].iter().for_each(|(key, partition)| _ = book(&net, key, partition));
+    let (_, cursor) = whole(&Value::Null);
+    bookings[2..].iter().for_each(|(key, partition)| _ = book(&net, key, partition));
+    for loses_disk in [false, true] {
+        control(Request::Kill(gateway.name.clone()));
+        if loses_disk {
+            std::fs::remove_dir_all(net.path("net/data").join(&gateway.name)).unwrap();
+        }
+        control(Request::Start(gateway.name.clone()));
+        for consistency in ["latest", "local"] {
+            for (key, partition) in bookings {
+                let find = json!({"op": "read_booking", "booking": key, "consistency": consistency});
+                let found =
+                    eventually("a lookup", || Some(first_answer(&net, &find)).filter(|it| it["status"] == "ok"));
+                assert_eq!(found["partition"], partition, "{found}");
+            }
+        }
+        assert_eq!(whole(&cursor).0, ["air+bus d", "hotel+rail c"]);
+    }
+}
+
+#[test]
 fn a_search_with_containing_shows_each_pool_once_although_some_are_pulled_between_its_pages() {
     let net = up("1");
     let names = ["a/may", "b/may", "c/may", "d/may", "e/may"];
