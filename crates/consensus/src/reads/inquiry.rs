@@ -91,24 +91,24 @@ impl Inquiry {
 
     /// Returns the seats to ask.
     pub fn open_round(&mut self, row: &Row, (me, peers): (&Identity, &Peers), round: u64, now: Duration) -> Vec<usize> {
-        let (placement, patience) = (&row.roster.placement, row.pace.patience);
+        let (all, patience) = (&row.roster.seats, row.pace.patience);
         self.urged_at.retain(|_, at| now < *at + patience);
         if (0..row.heights.len()).any(|slot| self.is_overdue(slot, patience, now)) {
             Vec::from_iter(self.index.ahead()).into_iter().for_each(|seat| self.prompt(row, seat, now));
         }
         let seats = self.whom_to_ask(row, peers, now);
-        if placement.committee.index_of(me).is_none() {
-            self.greeted.resize(placement.committee.members().len(), false);
+        if all.index_of(me).is_none() {
+            self.greeted.resize(all.members.len(), false);
             for &seat in &seats {
                 if !std::mem::replace(&mut self.greeted[seat], true) {
                     self.urged_at.insert(seat, now);
-                    self.word.to_greet.push(placement.member(seat));
+                    self.word.to_greet.push(all.members[seat].0);
                     self.has_news = true;
                 }
             }
         }
         (self.asked_in, self.asked_at) = (round, Some(now));
-        self.index.open_round(&placement.committee, Barrier { round, read: row.read }, now, READER_ACTIVE_FOR);
+        self.index.open_round(all, Barrier { round, read: row.read }, now, READER_ACTIVE_FOR);
         seats
     }
 
@@ -120,12 +120,12 @@ impl Inquiry {
     /// repeated, and now and then if those who answer aren't enough.
     fn whom_to_ask(&mut self, row: &Row, peers: &Peers, now: Duration) -> Vec<usize> {
         let (placement, patience, repeated) = (&row.roster.placement, row.pace.patience, self.is_repeat());
-        let (members, may_widen) = (placement.committee.members(), now >= self.widened_at + WIDEN_TIMEOUTS * patience);
+        let (members, may_widen) = (&row.roster.seats.members, now >= self.widened_at + WIDEN_TIMEOUTS * patience);
         let (mut reachable, mut failing) = (Vec::with_capacity(members.len()), Vec::new());
         for (region, &round_trip) in placement.regions.iter().zip(&row.roster.round_trips) {
             let late_since = now.saturating_sub(round_trip + ANSWER_LATE_BY + 2 * row.pace.ambient_delay);
-            for (&seat, member) in region.seats.iter().zip(&region.members) {
-                match peers.get(member).is_none_or(|peer| peer.has_answered_since(late_since)) {
+            for &seat in &region.seats {
+                match peers.get(&members[seat].0).is_none_or(|peer| peer.has_answered_since(late_since)) {
                     true => reachable.push((round_trip, seat)),
                     false => failing.push(seat),
                 }
@@ -142,7 +142,7 @@ impl Inquiry {
             // If a quorum answers and the read still waits, there is no outage, and only others can outweigh such a one.
             if (repeated && nearest.is_some()) || ((overdue || nearest.is_none()) && may_widen) {
                 self.widened_at = now;
-                seats.extend((0..members.len()).filter(|&seat| members[seat].weights[slot] > 0));
+                seats.extend((0..members.len()).filter(|&seat| members[seat].1[slot] > 0));
             }
             if nearest.is_none() {
                 recall_interval = patience;
@@ -160,10 +160,9 @@ impl Inquiry {
 
     /// Takes what a validator has said of this partition in answer to a round. Returns whether it owes no more.
     pub fn on_answer(&mut self, row: &Row, (from, round): (&Identity, u64), claims: &[Claim], now: Duration) -> bool {
-        let committee = &row.roster.placement.committee;
-        let Some(seat) = committee.index_of(from) else { return true };
+        let Some(seat) = row.roster.seats.index_of(from) else { return true };
         let mut is_whole = true;
-        for (slot, _) in committee.members()[seat].weights.iter().enumerate().filter(|(_, weight)| **weight > 0) {
+        for (slot, _) in row.roster.seats.weights(seat).iter().enumerate().filter(|(_, weight)| **weight > 0) {
             let claim = claims.iter().find(|claim| usize::from(claim.slot) == slot);
             let Some(claim) = claim.filter(|claim| row.roster.lines[slot].contains(&claim.line)) else {
                 // It may have answered for another set, which no greeting mends.
@@ -197,7 +196,7 @@ impl Inquiry {
     }
 
     pub fn count(&mut self, row: &Row) {
-        self.index.count(&row.roster.placement.committee, |slot| row.heights[slot].decided);
+        self.index.count(&row.roster.seats, |slot| row.heights[slot].decided);
         let fresh: BySlot<_> = self.index.fresh().map(|barrier| barrier.read);
         self.has_news |= std::mem::replace(&mut self.word.fresh, fresh) != fresh;
     }

@@ -250,7 +250,7 @@ impl Reads {
         for id in Vec::from_iter(self.agenda.iter().take_while(|(due, _)| *due <= now).map(|&(_, id)| id)) {
             let (inquiry, row) = self.inquiries.get_mut(&id).zip(self.table.row(id)).expect("it is on the agenda");
             for seat in inquiry.open_round(row, (&self.me, &self.peers), self.last_round, now) {
-                names.entry(row.roster.placement.member(seat)).or_default().push(id);
+                names.entry(row.roster.seats.members[seat].0).or_default().push(id);
             }
             self.review(id, now);
         }

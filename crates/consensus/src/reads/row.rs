@@ -7,7 +7,7 @@ use chimera_types::{Hash, Height, Identity, PartitionId};
 
 use crate::context::Context;
 use crate::placement::Placement;
-use crate::safety::read_index::{BySlot, Heights, line_tag};
+use crate::safety::read_index::{BySlot, Heights, Seats, line_tag};
 
 /// All that questions and answers need to know of a replica.
 #[derive(Clone)]
@@ -23,15 +23,17 @@ pub struct Row {
 }
 
 /// The part of a row that changes only with the validator sets.
+#[derive(Clone)]
 pub(crate) struct Roster {
     pub partition: PartitionId,
     /// Tells a replica from an earlier one of its partition.
     pub nonce: Hash,
     pub placement: Arc<Placement>,
+    pub seats: Seats,
     /// To each of the placement's regions.
     pub round_trips: Vec<Duration>,
     /// For each ledger, the line of handovers to its latest set, and to the one before.
-    pub lines: Vec<[u64; 2]>,
+    pub lines: BySlot<[u64; 2]>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,11 +68,13 @@ impl Roster {
             let former = (!latest.is_unknown()).then(|| sets.line(latest.previous())).flatten();
             [line, former.unwrap_or(line)].map(line_tag)
         };
+        let latest = sets.latest_ids();
         Roster {
             partition: cx.config.partition,
             nonce: cx.config.nonce,
             round_trips: placement.regions.iter().map(|region| cx.round_trip_to_region(&region.name)).collect(),
-            lines: sets.latest_ids().into_iter().map(lines).collect(),
+            lines: std::array::from_fn(|slot| latest.get(slot).copied().map_or([0; 2], lines)),
+            seats: Seats::of(&placement.committee),
             placement,
         }
     }
@@ -82,7 +86,7 @@ impl Roster {
 
 impl Row {
     pub(super) fn admits(&self, asker: &Identity) -> bool {
-        self.guests.binary_search(asker).is_ok() || self.roster.placement.committee.index_of(asker).is_some()
+        self.guests.binary_search(asker).is_ok() || self.roster.seats.index_of(asker).is_some()
     }
 
     /// The slot, line and height of each ledger that it answers for.
@@ -93,10 +97,8 @@ impl Row {
 
     /// Whether it answers for every ledger that it is a validator of.
     pub(super) fn is_whole(&self, me: &Identity) -> bool {
-        let committee = &self.roster.placement.committee;
+        let seats = &self.roster.seats;
         let answers = |(heights, &weight): (&Heights, _)| weight == 0u32 || heights.locked.is_some();
-        committee
-            .index_of(me)
-            .is_some_and(|seat| self.heights.iter().zip(&committee.members()[seat].weights).all(answers))
+        seats.index_of(me).is_some_and(|seat| self.heights.iter().zip(seats.weights(seat)).all(answers))
     }
 }

@@ -71,11 +71,8 @@ impl Asker {
 fn one_question_to_each_validator_serves_all_partitions_and_wakes_none_of_its_replicas() {
     let mut asker = Asker::new();
     let template = |me| row(me, JOINT, u64::from(me == ASKER));
-    let of = |row: &Row, partition| {
-        let Roster { nonce, placement, round_trips, lines, .. } = &*row.roster;
-        let (placement, round_trips, lines) = (placement.clone(), round_trips.clone(), lines.clone());
-        Row { roster: Roster { partition, nonce: *nonce, placement, round_trips, lines }.into(), ..row.clone() }
-    };
+    let of =
+        |row: &Row, partition| Row { roster: Roster { partition, ..Roster::clone(&row.roster) }.into(), ..row.clone() };
     let own = template(ASKER);
     opened(500).for_each(|partition| asker.reads.post(of(&own, partition), asker.now));
     let questions = asker.next_round();

@@ -4,10 +4,12 @@
 //! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
 //! has decided. A false height only keeps its own answer from counting.
 
+use std::array::from_fn;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chimera_types::{Committee, Hash, Height, LEDGERS_PER_PARTITION_MAX, LedgerId};
+use chimera_types::trust::Weight;
+use chimera_types::{Committee, Hash, Height, Identity, LEDGERS_PER_PARTITION_MAX, LedgerId, Member};
 
 use super::acceptor::Chains;
 use crate::facts::Facts;
@@ -42,7 +44,35 @@ impl Heights {
 /// Names a line of handovers in an answer, whose heights mean nothing on another. Nobody gains by forging one, since a
 /// faulty validator can give any height anyway.
 pub(crate) fn line_tag(line: Hash) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| line.0[index]))
+    u64::from_le_bytes(from_fn(|index| line.0[index]))
+}
+
+/// What counting needs of a committee, in one piece of memory. A round of thousands of partitions finds none in the cache.
+#[derive(Clone)]
+pub(crate) struct Seats {
+    /// In the committee's order, which is that of the identities.
+    pub members: Box<[(Identity, BySlot<Weight>)]>,
+    quorums: BySlot<u64>,
+    slots: usize,
+}
+
+impl Seats {
+    pub fn of(committee: &Committee) -> Seats {
+        let weights = |member: &Member| from_fn(|slot| member.weights.get(slot).copied().unwrap_or(0));
+        let quorum =
+            |slot: usize| committee.sets().get(slot).map_or(u64::MAX, |set| committee.quorum_of(set.id.ledger));
+        let members = committee.members().iter().map(|member| (member.card.identity, weights(member))).collect();
+        Seats { members, quorums: from_fn(quorum), slots: committee.sets().len() }
+    }
+
+    pub fn index_of(&self, identity: &Identity) -> Option<usize> {
+        let seat = self.members.partition_point(|(member, _)| member < identity);
+        (self.members.get(seat)?.0 == *identity).then_some(seat)
+    }
+
+    pub fn weights(&self, seat: usize) -> &[Weight] {
+        &self.members[seat].1[..self.slots]
+    }
 }
 
 /// A round of the process, and the last of the replica's reads that had begun before it.
@@ -91,12 +121,12 @@ impl ReadIndex {
     }
 
     /// Rounds that are older than `lifetime` are given up.
-    pub fn open_round(&mut self, committee: &Committee, barrier: Barrier, now: Duration, lifetime: Duration) {
+    pub fn open_round(&mut self, seats: &Seats, barrier: Barrier, now: Duration, lifetime: Duration) {
         self.rounds.retain(|round| now < round.asked_at + lifetime);
         if self.rounds.len() >= ROUNDS_MAX {
             self.rounds.remove(ROUNDS_MAX / 2);
         }
-        let (answered, covered, ahead) = (vec![0; committee.members().len()], BySlot::default(), Vec::new());
+        let (answered, covered, ahead) = (vec![0; seats.members.len()], BySlot::default(), Vec::new());
         self.rounds.push_back(Round { barrier, asked_at: now, answered, covered, ahead });
     }
 
@@ -111,18 +141,16 @@ impl ReadIndex {
     }
 
     /// Counts the answers that are decided here by now, and forgets the rounds that are done for every ledger.
-    pub fn count(&mut self, committee: &Committee, decided: impl Fn(usize) -> Option<Height>) {
+    pub fn count(&mut self, seats: &Seats, decided: impl Fn(usize) -> Option<Height>) {
         for Round { barrier, covered, ahead, .. } in &mut self.rounds {
             for (slot, seat, _) in ahead.extract_if(.., |(slot, _, height)| Some(*height) <= decided(*slot)) {
-                covered[slot] += u64::from(committee.members()[seat].weights[slot]);
-                if covered[slot] >= committee.quorum_of(committee.sets()[slot].id.ledger)
-                    && barrier.round > self.fresh[slot].round
-                {
+                covered[slot] += u64::from(seats.weights(seat)[slot]);
+                if covered[slot] >= seats.quorums[slot] && barrier.round > self.fresh[slot].round {
                     self.fresh[slot] = *barrier;
                 }
             }
         }
-        let done = self.fresh[..committee.sets().len()].iter().map(|fresh| fresh.round).min();
+        let done = self.fresh[..seats.slots].iter().map(|fresh| fresh.round).min();
         self.rounds.retain(|round| Some(round.barrier.round) > done);
         if self.rounds.is_empty() {
             self.rounds = VecDeque::new();
@@ -137,15 +165,13 @@ impl ReadIndex {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::testing::{context, peer};
 
     const BARRIER: Barrier = Barrier { round: 7, read: 3 };
 
-    fn answered(round: u64, answers: &[(u8, Height)]) -> (ReadIndex, Arc<Committee>) {
-        let (committee, mut index) = (context(9).members.everyone().committee.clone(), ReadIndex::default());
+    fn answered(round: u64, answers: &[(u8, Height)]) -> (ReadIndex, Seats) {
+        let (committee, mut index) = (Seats::of(&context(9).members.everyone().committee), ReadIndex::default());
         index.open_round(&committee, BARRIER, Duration::ZERO, Duration::MAX / 2);
         for &(voter, height) in answers {
             (0..2).for_each(|slot| index.on_answer(round, (committee.index_of(&peer(voter)).unwrap(), slot), height));
@@ -165,7 +191,7 @@ mod tests {
 
     #[test]
     fn repeated_foreign_and_earlier_answers_count_for_nothing() {
-        let counts = |(mut index, committee): (ReadIndex, Arc<Committee>)| {
+        let counts = |(mut index, committee): (ReadIndex, Seats)| {
             index.count(&committee, |_| Some(0));
             index.fresh()[0] == BARRIER
         };
