@@ -2,6 +2,7 @@
 
 mod anchors;
 mod catch_up;
+mod padding;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use chimera_types::{
 };
 
 use self::anchors::Anchors;
+use self::padding::Padding;
 use crate::acceptor::Chains;
 use crate::context::Context;
 use crate::mempool::Mempool;
@@ -36,8 +38,7 @@ const WITHHELD: &str = "the outcomes are withheld";
 struct Side {
     /// The block of this chain that was executed last.
     latest: Hash,
-    /// The height that a leader must reach for some restarted validator's sake.
-    pad_to: Height,
+    padding: Padding,
     /// The last block that was taken while the ledger was restricted, and its ballot.
     last_essential: Option<(Ballot, Hash)>,
 }
@@ -131,7 +132,7 @@ impl<D: Disk> Surroundings<'_, D> {
 
 impl Executor {
     pub fn new(cx: &Context, tree: &Tree) -> Executor {
-        let side = || Side { latest: tree.root().hash, pad_to: 0, last_essential: None };
+        let side = || Side { latest: tree.root().hash, padding: Padding::default(), last_essential: None };
         let sides = cx.ledgers().iter().map(|&ledger| (ledger, side())).collect();
         Executor { sides, orphans: Orphans::default(), anchors: Anchors::default(), premature: BTreeSet::new() }
     }
@@ -140,8 +141,8 @@ impl Executor {
         self.sides[&ledger].latest
     }
 
-    pub fn pad_to(&self, ledger: LedgerId) -> Height {
-        self.sides[&ledger].pad_to
+    pub fn padding(&self, ledger: LedgerId) -> &Padding {
+        &self.sides[&ledger].padding
     }
 
     /// Keeps a block until it is wanted and its ancestors are here.
@@ -360,12 +361,12 @@ impl Executor {
         for link in &draft.links {
             let side = self.sides.get_mut(&link.set.ledger).expect("a checked block has only the partition's ledgers");
             side.latest = hash;
-            let rejoins = |entry: &Entry| match entry {
-                Entry::Marker { ledger, rejoin, .. } => *rejoin && *ledger == link.set.ledger,
-                _ => false,
-            };
-            if block.entries.iter().any(rejoins) {
-                side.pad_to = side.pad_to.max(draft.height + window);
+            for entry in &block.entries {
+                if let Entry::Marker { ledger, nonce, rejoin: true } = *entry
+                    && ledger == link.set.ledger
+                {
+                    side.padding.on_marker(nonce, draft.height + window);
+                }
             }
         }
         around.mempool.bulk.on_block(

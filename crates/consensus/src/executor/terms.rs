@@ -73,7 +73,7 @@ impl Executor {
         if whole.block.entries.is_empty() {
             let opens =
                 !around.pacemaker.is_fruitful(ledger) || tree.get(&parent).is_some_and(|node| node.hands_over(ledger));
-            return opens || draft.height <= self.pad_to(ledger);
+            return opens || draft.height <= self.padding(ledger).allowed_to;
         }
         let undecided = tree.chain(ledger, &parent).take_while(|node| node.height() > around.chain.decided(ledger).0);
         let mut seen: BTreeSet<_> = undecided.flat_map(|node| &node.entry_hashes).collect();

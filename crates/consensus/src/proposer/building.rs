@@ -258,7 +258,7 @@ pub(super) fn expiry_at(facts: Facts, app: &dyn Application, ballot: &Ballot) ->
 
 /// Whether some restarted validator waits for the chain to grow beyond `height`.
 pub(super) fn is_padding(facts: Facts, ballot: &Ballot, height: Height) -> bool {
-    ballot.ledgers().any(|ledger| height < facts.executor.pad_to(ledger))
+    ballot.ledgers().any(|ledger| height < facts.executor.padding(ledger).owed_to)
 }
 
 fn needs_snapshot(facts: Facts, ballot: &Ballot, tip: &Node) -> bool {

@@ -47,6 +47,8 @@ pub(crate) struct Rejoin {
     markers: BTreeMap<LedgerId, Hash>,
     /// The height at which each ledger has decided its nonce.
     marked_at: BTreeMap<LedgerId, Height>,
+    /// The ledgers that have decided it again since.
+    marked_twice: BTreeSet<LedgerId>,
     /// Ledgers for which it votes on the strength of its log. What they decided last may live only in locks.
     trusted: BTreeSet<LedgerId>,
     /// What it had decided before it started over. It answers from nothing older.
@@ -57,7 +59,7 @@ pub(crate) struct Rejoin {
 
 impl Rejoin {
     pub fn new(nonce: Hash, standings: Standings) -> Rejoin {
-        let (hearings, markers, marked_at, trusted, reached) = Default::default();
+        let (hearings, markers, marked_at, marked_twice, trusted, reached) = Default::default();
         Rejoin {
             standings,
             nonce,
@@ -67,6 +69,7 @@ impl Rejoin {
             hearings,
             markers,
             marked_at,
+            marked_twice,
             trusted,
             reached,
             stays_out: false,
@@ -143,6 +146,7 @@ impl Rejoin {
     pub fn on_decided(&mut self, ledger: LedgerId, block: &Block) {
         let is_own = |entry: &_| matches!(*entry, Entry::Marker { ledger: of, nonce, .. } if (of, nonce) == (ledger, self.nonce));
         if !self.is_ready(ledger) && block.entries.iter().any(is_own) {
+            self.marked_twice.extend(self.marked_at.contains_key(&ledger).then_some(ledger));
             self.marked_at.entry(ledger).or_insert(block.header.draft.height);
         }
     }

@@ -79,6 +79,8 @@ pub(crate) fn marker_to_offer(facts: Facts, mempool: &Mempool, ledger: LedgerId)
         && !rejoin.can_do_without(facts.cx.sets().latest(ledger), facts.cx.me);
     // An intact log is trusted as soon as a restricted ledger rests, so restarts leave the last room to lost ones.
     let spares = rejoin.standing(ledger) == Standing::Starting && facts.is_restricted(ledger);
-    (!(padding || early || spares || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger))
-        .then(|| rejoin.marker(ledger))
+    // A leader that ordered a repeat and still stops short counts from an earlier one, which this replica has never seen decided.
+    let needs_more = rejoin.standing(ledger) == Standing::Lost && rejoin.marked_twice.contains(&ledger);
+    let marker = || if needs_more { rejoin.filler(facts.cx, ledger) } else { rejoin.marker(ledger) };
+    (!(padding || early || spares || offered || stays_out(facts, ledger)) && facts.has_caught_up(ledger)).then(marker)
 }

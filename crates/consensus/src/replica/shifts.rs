@@ -285,7 +285,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let (now, first) = (self.cx.now.monotonic, self.cx.ledgers()[0]);
         let decided = self.lending.unchecked.as_ref().map(|(_, decision)| decision.statement.height);
         facts!(self).excused_until().is_some()
-            && decided >= Some(self.offers.tip(first).max(self.executor.pad_to(first)))
+            && decided >= Some(self.offers.tip(first).max(self.executor.padding(first).owed_to))
             && self.mempool.only_waits(now)
     }
 

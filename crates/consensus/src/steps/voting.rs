@@ -60,7 +60,7 @@ impl<D: Disk> Voting<'_, D> {
                 let is_child = |next: &Statement| tree.extends(ledger, &next.block, &offer.block);
                 if node.block.entries.is_empty()
                     && offers.front().is_some_and(is_child)
-                    && offer.height <= self.executor.pad_to(ledger)
+                    && offer.height <= self.executor.padding(ledger).allowed_to
                 {
                     continue;
                 }

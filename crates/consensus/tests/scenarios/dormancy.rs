@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Lookout, Note, Now, Replica, Standing, TimeoutReason, WINDOW};
-use chimera_types::{PartitionId, SetId};
+use chimera_consensus::{Lookout, Message, Note, Now, Replica, Standing, TimeoutReason, WINDOW};
+use chimera_types::{Entry, Hash, PartitionId, SetId};
 
 use crate::cluster::{A, B, Cluster, GATEWAY, secret};
 use crate::fakes::{self, Command, MemoryDisk};
@@ -170,6 +170,45 @@ fn an_intact_log_rejoins_with_two_blocks_and_only_a_lost_one_needs_a_window() {
         assert!(if is_lost { blocks > WINDOW } else { blocks <= 2 + u64::from(leads) }, "{blocks}");
         assert_dormant(&mut cluster, 0..11);
     }
+}
+
+#[test]
+fn a_repeated_marker_brings_no_second_window_of_blocks() {
+    let mut cluster = Cluster::base_chain(0..4);
+    cluster.run(3_000);
+    let are_padded = [1, 2, 1, 2].map(|nonce| {
+        let (before, clock) = (cluster.tip(A).draft.height, cluster.clock());
+        let (leader, marker) = (cluster.leader(), Entry::Marker { ledger: A, nonce: Hash([nonce; 32]), rejoin: true });
+        cluster.replica(leader).receive(secret((leader + 1) % 4).identity(), Message::Submit(marker), clock);
+        cluster.run(5_000);
+        let blocks = cluster.tip(A).draft.height - before;
+        assert!(blocks > 0);
+        blocks > WINDOW
+    });
+    assert_eq!(are_padded, [true, true, false, false]);
+}
+
+#[test]
+fn a_lost_log_rejoins_a_quiet_chain_although_a_snapshot_has_hidden_its_first_marker() {
+    let mut cluster = disjoint();
+    cluster.run(3_000);
+    let (index, before) = ((cluster.leader() + 1) % 4, cluster.tip(A).draft.height);
+    cluster.kill(index);
+    cluster.disks[index] = MemoryDisk::default();
+    cluster.starved.insert(index);
+    cluster.start(index);
+    let is_marked = (0..10_000).any(|_| {
+        cluster.run(1);
+        cluster.replica((index + 1) % 4).decided(A).0 > before
+    });
+    assert!(is_marked);
+    (cluster.cut, cluster.starved) = ([index].into(), [].into());
+    cluster.load(7_000, |_, _| {});
+    cluster.run(3_000);
+    cluster.cut.clear();
+    cluster.run(20_000);
+    assert_eq!(cluster.restored, [index]);
+    assert!(cluster.notes.contains(&(index, Note::Rejoined(A))), "{:?}", cluster.notes);
 }
 
 #[test]
