@@ -64,6 +64,31 @@ The aims were 1 s, 5 s after a restart of all, 30 s for each event, and 20 s for
 - A voter that has missed a list of tips could verify the decision that it has, in place of refusing.
 - A validator's sides begin as its base chains catch up, so its markers come in different blocks.
 
+## Padded twice
+
+Later runs gave other figures. After a restart of all processes with 2,000 partitions, `apart` waited at most 3.7, 3.6 and 3.3 s, and all was over after 27 to 31 s. Nothing was changed for that, and the run with 19 s didn't come back.
+
+After a lost disk, three partitions in four had grown by 130 blocks or more, and hardly any by between 70 and 130. The third guess above was wrong, since the validator's refusals showed that it had rejoined all ledgers before the second window ended. Its one worker is full, so it sees its marker late and repeats it. The leader ordered the repeat and padded again, which made the validator later still.
+
+| Option | Why not |
+|---|---|
+| The validator repeats less often | No interval is long enough for a full worker, and a marker that was really lost would wait as long. |
+| The leader drops a repeat | A validator that has caught up by a snapshot never sees the first, and would wait for ever. |
+| **The leader orders a repeat, and pads once for each nonce** | Chosen. A validator that has seen two and still waits sends a new nonce. Voters allow as many empty blocks as before, so no voting rule changes. |
+
+These are runs of `benchmarks/many-partitions --partitions 500 disk`, with the profile `quick`. The two builds ran side by side, each on six cores that compilers also used, at a load average of about 130. The last row of each is a second loss in the network of the row above. Every history passed.
+
+| | Blocks | Over after, s | Validators' CPU, s | `apart`'s longest wait, s | Calls for another leader |
+|---|--:|--:|--:|--:|--:|
+| Before | 51,731 | 37 | 108 | 5.1 | 694 |
+| | 45,980 | 61 | 132 | 7.2 | 780 |
+| | 44,393 | 36 | 106 | 1.7 | 3,467 |
+| Once for each nonce | 33,920 | 22 | 65 | 2.3 | 39 |
+| | 34,082 | 40 | 91 | 2.4 | 50 |
+| | 34,095 | 27 | 74 | 1.3 | 1,606 |
+
+The aim of 20 s is still missed. The returning validator's worker sets the pace, and about half of its time is BLS, since it verifies every decision and opening. Nearly all calls in the last row were for a missing verdict, which isn't traced.
+
 ## The wrong guesses
 
 - **That a wider room alone would help a restart.** Bystanders then waited 15 and 26 s. Markers made blocks in every partition, and the room's floor grew with the replicas that were awake, which were the backlog itself.
