@@ -1,14 +1,14 @@
 //! Real nodes whose logs are damaged.
 
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
 
 use crate::common::*;
 use chimera_consensus::{Record, Repairs};
 use chimera_inventory::{ColdStorage, Config, Inventory};
 use chimera_node::Replica;
-use chimera_store::{Durability, Store, place_of};
+use chimera_store::{Durability, Job, Store, place_of};
 use chimera_types::{Disk, Height};
 use prometheus_client::registry::Registry;
 use serde_json::json;
@@ -165,10 +165,8 @@ fn a_validator_that_cannot_do_without_a_damaged_record_repairs_it_and_goes_on() 
     cluster.stop(0);
 }
 
-/// Copies of a lone validator's disk at a crash, when only its journal had the booking `a`. Only the first one's journal is whole.
-fn crashed() -> (Cluster, [PathBuf; 4]) {
-    let mut cluster = Cluster::running(&[0], &[0]);
-    // While the test keeps a job to itself, the partition's own files get nothing.
+/// While the test keeps this job to itself, the shared partition's own files get nothing, and only the journal does.
+fn keep_a_write(cluster: &Cluster, number: u8) -> Job {
     let mut kept = None;
     eventually("a write to keep", || {
         let take = |replica: &mut Replica| {
@@ -176,9 +174,68 @@ fn crashed() -> (Cluster, [PathBuf; 4]) {
             let has_journal = std::thread::current().name().is_some_and(|name| name.starts_with("worker"));
             has_journal.then(|| replica.disk_mut().take_job()).flatten()
         };
-        kept = cluster.ask(0, BOTH, take).unwrap();
+        kept = cluster.ask(number, BOTH, take).unwrap();
         kept.is_some()
     });
+    kept.unwrap()
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    eventually("a copy", || std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+/// Stops a validator's common worker until the sender is dropped, and tells whether it had decided the booking.
+fn freeze(cluster: &Cluster, number: u8, key: &'static str) -> (bool, mpsc::Sender<()>) {
+    let ((reply, answer), (thaw, gate)) = (mpsc::channel(), mpsc::channel());
+    let task = move |replica: &mut Replica| {
+        reply.send(is_booked(replica, key)).unwrap();
+        let _ = gate.recv();
+    };
+    assert!(cluster.nodes[&number].handle().send(BOTH, Box::new(task)).is_ok());
+    (answer.recv().unwrap(), thaw)
+}
+
+/// A gateway verifies a convoy's decision at once, and validators only with the next list of tips. In between, a confirmed
+/// booking rests on their votes alone.
+#[test]
+fn a_confirmed_booking_that_no_validator_has_decided_comes_back_after_a_crash_of_all() {
+    for validators in [&FOUR[..1], &FOUR] {
+        let mut cluster = Cluster::running(validators, validators);
+        let kept = Vec::from_iter(validators.iter().map(|&number| keep_a_write(&cluster, number)));
+        let (mut keys, mut key, mut frozen) = (0.., "", Vec::new());
+        eventually("a booking that only the gateway has decided", || {
+            frozen.clear();
+            key = keys.next().unwrap().to_string().leak();
+            cluster.book(GATEWAY, key);
+            frozen.extend(validators.iter().map(|&number| freeze(&cluster, number, key)));
+            frozen.iter().all(|(has_decided, _)| !has_decided)
+        });
+        let read = move |replica: &mut Replica| replica.app().read_booking("market", key);
+        let confirmed = cluster.ask(GATEWAY, BOTH, read).unwrap();
+        let copy = |number: u8| cluster.dir.path().join(format!("{number}.crashed"));
+        let crashed = |&number: &u8| chimera_node::Config { data_dir: copy(number), ..cluster.config(number) };
+        let configs = Vec::from_iter(validators.iter().map(crashed));
+        validators.iter().for_each(|&number| copy_folder(&cluster.config(number).data_dir, &copy(number)));
+        drop(frozen);
+        kept.into_iter().for_each(|job| _ = job.run().unwrap());
+        validators.iter().chain(&[GATEWAY]).for_each(|&number| cluster.stop(number));
+
+        // No gateway is there to show the decision, or to ask for a block.
+        validators.iter().zip(&configs).for_each(|(&number, config)| cluster.start_with(number, config));
+        for &number in validators {
+            cluster.wait_booked(number, key);
+            assert_eq!(cluster.ask(number, BOTH, read).as_ref(), Some(&confirmed));
+        }
+        cluster.start(GATEWAY + 1);
+        cluster.wait_booked(GATEWAY + 1, key);
+        cluster.book(GATEWAY + 1, "next");
+    }
+}
+
+/// Copies of a lone validator's disk at a crash, when only its journal had the booking `a`. Only the first one's journal is whole.
+fn crashed() -> (Cluster, [PathBuf; 4]) {
+    let mut cluster = Cluster::running(&[0], &[0]);
+    let kept = keep_a_write(&cluster, 0);
     cluster.book(GATEWAY, "a");
     // A validator logs a decision only at the next list of tips, and the votes on `b` then sync that.
     cluster.wait_booked(0, "a");
@@ -186,11 +243,8 @@ fn crashed() -> (Cluster, [PathBuf; 4]) {
     cluster.stop(GATEWAY);
     let (live, copies) =
         (cluster.config(0), ["whole", "damaged", "emptied", "missing"].map(|name| cluster.dir.path().join(name)));
-    for copy in &copies {
-        let cp = || std::process::Command::new("cp").arg("-aT").args([&live.data_dir, copy]).status().unwrap();
-        eventually("a copy", || cp().success());
-    }
-    kept.unwrap().run().unwrap();
+    copies.iter().for_each(|copy| copy_folder(&live.data_dir, copy));
+    kept.run().unwrap();
     cluster.stop(0);
     let mut journals = (0..4).map(|number| format!("{number}.journal"));
     let journal = journals.find(|name| copies[0].join(name).exists()).unwrap();
