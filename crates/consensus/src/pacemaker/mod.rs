@@ -185,6 +185,10 @@ impl Pacemaker {
         self.evictions = Evictions::default();
     }
 
+    pub fn expect_block(&mut self, ledger: LedgerId) {
+        self.pace(ledger).owes_block = true;
+    }
+
     fn pace(&mut self, ledger: LedgerId) -> &mut Pace {
         self.paces.get_mut(&ledger).expect("only the partition's ledgers get this far")
     }

@@ -189,6 +189,11 @@ impl<D: Disk> Replaying<'_, D> {
             }
         }
         self.pacemaker.restart(self.cx);
+        // No entry can call for a side's first block, since none is admitted before it.
+        let is_blank = |ledger| self.cx.sets().has_begun(ledger) && self.chain.decided(ledger).0 == 0;
+        for &ledger in ledgers.iter().filter(|&&ledger| self.cx.config.partition.is_opened() && is_blank(ledger)) {
+            self.pacemaker.expect_block(ledger);
+        }
         deciding!(self).on_new_ballots(&ledgers);
         self.storage.start_snapshot(self.outbox);
     }

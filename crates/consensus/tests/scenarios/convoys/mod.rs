@@ -9,7 +9,7 @@ mod storms;
 use std::collections::BTreeSet;
 
 use chimera_consensus::convoy::Signal;
-use chimera_consensus::{Message, Standing};
+use chimera_consensus::{Message, Replica, Standing};
 use chimera_types::{Mac, PartitionId};
 use sea::*;
 
@@ -277,6 +277,26 @@ fn a_restart_of_all_validators_needs_no_election_in_a_shared_partition() {
         assert_eq!(sea.timed_out(), BTreeSet::new(), "{rest_ms}: {:?}", sea.notes);
         assert!(sea.longest(since, all) < 3_000, "{rest_ms}: {:?}", sea.waits(since, all));
     }
+}
+
+#[test]
+fn a_partition_whose_validators_all_restart_before_its_first_block_gets_that_unasked() {
+    let mut sea = Sea::launched(Some(BEAT), TWIN);
+    // No captain builds without reports.
+    sea.meddler = Some(Box::new(|_, _, packet| !matches!(packet, Packet::Signal(Signal::Report { .. }))));
+    sea.run(400);
+    let id = partition(&[0, 1]);
+    let mut members = LEDGERS[0].iter().chain(LEDGERS[1]).copied();
+    let waits =
+        |it: &mut Replica<_, _>| it.status().committed == 0 && [0, 1].map(|l| it.sets().has_begun(l)) == [true; 2];
+    assert!(members.clone().all(|index| waits(sea.replica(index, id))));
+    (0..=GATEWAY).for_each(|index| sea.kill(index));
+    sea.meddler = None;
+    sea.run(100);
+    (0..GATEWAY).for_each(|index| sea.restart(index));
+    sea.run(10_000);
+    assert!(members.all(|index| sea.replica(index, id).status().committed > 0));
+    assert_eq!(sea.timed_out(), BTreeSet::new());
 }
 
 #[test]

@@ -97,6 +97,15 @@ impl Sea {
     }
 
     pub fn with_twin(beat: Option<Duration>, twinned: usize) -> Sea {
+        let mut sea = Sea::launched(beat, twinned);
+        sea.meddler = Some(Box::new(|from, to, _| from != TWIN || to == TWIN));
+        sea.run(8_000);
+        (sea.notes, sea.meddler) = (Vec::new(), None);
+        sea
+    }
+
+    /// Every side has just begun, and nothing has been sent.
+    pub fn launched(beat: Option<Duration>, twinned: usize) -> Sea {
         let ledger = |(ledger, members): (LedgerId, &[usize])| Ledger {
             name: format!("l{ledger}"),
             operator: ACCOUNT.identity(),
@@ -136,10 +145,7 @@ impl Sea {
             one_bs: BTreeMap::new(),
         };
         sea.identities[TWIN] = sea.identities[twinned];
-        sea.meddler = Some(Box::new(|from, to, _| from != TWIN || to == TWIN));
         (0..=GATEWAY).for_each(|index| sea.launch(index, Standing::Ready));
-        sea.run(8_000);
-        (sea.notes, sea.meddler) = (Vec::new(), None);
         sea
     }
 
