@@ -149,8 +149,8 @@ impl Chains {
         group(votes.into_iter().flatten().filter(|(_, block)| *block == statement.block).map(|(voter, _)| *voter))
     }
 
-    pub fn has_one_b_at(&self, partition: PartitionId, ballot: &Ballot, height: Height) -> bool {
-        self.one_bs.contains_key(&(partition, ballot.clone(), height))
+    pub fn one_bs_at(&self, partition: PartitionId, ballot: &Ballot, height: Height) -> &[(ValidatorId, Hash)] {
+        self.one_bs.get(&(partition, ballot.clone(), height)).map_or(&[], Vec::as_slice)
     }
 
     pub fn snapshot_made(&mut self, manifest: &Manifest) -> Verdict {

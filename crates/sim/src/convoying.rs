@@ -7,20 +7,22 @@ use chimera_consensus::convoy::{Checked, Convoys, Errands, Fleet, Signal, Signed
 use chimera_inventory::Inventory;
 use chimera_node::Replica;
 use chimera_store::{Store, Ticket};
-use chimera_types::{Hash, Identity, Kind, PartitionId};
+use chimera_types::{Hash, Identity, PartitionId, Vote};
 
 use crate::dice::Dice;
 use crate::lookouts::Sight;
 use crate::process::{Host, ProcessId};
+use crate::signals::Offers;
 use crate::world::{MS, Micros, Seat, World};
 use crate::{Path, Verdict};
 
-/// It can be added to a seed of any other kind. `journal/convoys-in-the-simulator.md` says why most seeds don't have them yet.
+/// A seed of any other kind is sure to have convoys with it.
 pub const CONVOY_BIT: u64 = 1 << 50;
 
-/// A long beat gathers more leaves of a sparse workload.
+/// One seed in four of each theme has none, so that terms' own leaders make many blocks. A long beat gathers more leaves of a sparse workload.
 pub fn draw_beat(dice: &mut Dice, seed: u64) -> Option<Duration> {
-    (seed & CONVOY_BIT != 0).then(|| Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000])))
+    let has_convoys = seed & CONVOY_BIT != 0 || (seed % 4 + seed / 16) % 4 != 3;
+    has_convoys.then(|| Duration::from_micros(dice.pick(&[12_500, 25_000, 25_000, 50_000, 100_000])))
 }
 
 pub enum EngineInput {
@@ -36,12 +38,13 @@ pub struct Engine {
     /// Each with the tickets of its partitions' logs.
     unsynced: VecDeque<(Vec<Ticket>, Signed)>,
     timer_at: Option<Micros>,
+    pub offers: Offers,
 }
 
 impl Engine {
-    pub fn holds_a_two_a(&self, partition: PartitionId) -> bool {
-        let mut votes = self.unsynced.iter().flat_map(|(_, signed)| &signed.votes);
-        votes.any(|(of, vote)| *of == partition && vote.statement.kind == Kind::TwoA)
+    pub fn unsynced_votes(&self, partition: PartitionId) -> impl Iterator<Item = &Vote> {
+        let votes = self.unsynced.iter().flat_map(|(_, signed)| &signed.votes);
+        votes.filter(move |(of, _)| *of == partition).map(|(_, vote)| vote)
     }
 }
 
@@ -65,6 +68,7 @@ impl World {
             convoys: Convoys::new(self.network.clone(), process.secret.clone(), nonce, beat),
             unsynced: VecDeque::new(),
             timer_at: None,
+            offers: Offers::default(),
         });
     }
 
@@ -93,6 +97,7 @@ impl World {
         match input {
             EngineInput::Signal(from, signal) => {
                 self.trace_signal(id, &from, &signal);
+                self.processes[id].engine.iter_mut().for_each(|engine| engine.offers.note_signal(&signal));
                 if self.overhear_signal(id, &from, &signal) {
                     self.give_engine(id, from, *signal);
                 }
@@ -213,6 +218,7 @@ impl World {
             return Ok(());
         }
         self.judge_signal(id, to, &signal)?;
+        self.note_sealed(id, &signal);
         to.iter().for_each(|peer| self.send_signal(id, peer, signal.clone(), 0));
         if let (Signal::Slice(slice), true) = (&signal, is_new) {
             for cargo in &slice.cargo {

@@ -214,6 +214,40 @@ paths! {
     SoldAlone,
     /// Pulled units that nobody used went to the base chain.
     IdleWentHome,
+    /// A correct validator signed a list of a convoy.
+    ListOfOneBs,
+    ListOfTwoAs,
+    ListOfTips,
+    ListOfSeveralBlocks,
+    /// A partner was shown only its own leaves of a convoy.
+    SliceOfSome,
+    /// A follower got its blocks from a convoy.
+    Delivered,
+    /// A voter told its captain of a leaf that it hadn't cast.
+    LeafLacked,
+    /// One told a new captain of an undecided vote.
+    UndecidedReported,
+    SumSpoiled,
+    /// The power went when only some votes of a signed list were synced.
+    CutBetweenLeaves,
+    FaultyCaptain,
+    /// It listed a rival block too. This and the next seven are `piracy`'s tricks.
+    TwoRoots,
+    LeafHidden,
+    FalseTips,
+    Starved,
+    BlockSwapped,
+    FalseSums,
+    PartsCancelled,
+    FalseVoteReported,
+    /// A wholly Byzantine anchor named ever new terms.
+    CaptainsFlapped,
+    /// It did nothing else, and its partner brought its units home.
+    FlappingOutlasted,
+    /// A validator asked for another leader of its base chain, since a partition had waited in vain for that captain.
+    StarverOpposed,
+    /// A captain died with a block undecided that its successor had to build on.
+    ReportsHeeded,
     /// A long outage sent shared units to the base chain. That takes small limits.
     SentHome,
     /// A side opened under a later set than its ledger's first. This and the rest take a network whose partitions open.
@@ -246,33 +280,6 @@ paths! {
     ListedStatus,
     ListedHandover,
     ListedSnapshot,
-    /// A correct validator signed a list of a convoy. This and the rest take a seed with convoys.
-    ListOfOneBs,
-    ListOfTwoAs,
-    ListOfTips,
-    ListOfSeveralBlocks,
-    /// A partner was shown only its own leaves of a convoy.
-    SliceOfSome,
-    /// A follower got its blocks from a convoy.
-    Delivered,
-    /// A voter told its captain of a leaf that it hadn't cast.
-    LeafLacked,
-    /// One told a new captain of an undecided vote.
-    UndecidedReported,
-    SumSpoiled,
-    /// The power went when only some votes of a signed list were synced.
-    CutBetweenLeaves,
-    FaultyCaptain,
-    /// It listed a rival block too. This and the next six are `piracy`'s tricks.
-    TwoRoots,
-    LeafHidden,
-    FalseTips,
-    Starved,
-    FalseSums,
-    PartsCancelled,
-    FalseVoteReported,
-    /// A wholly Byzantine anchor named ever new terms.
-    CaptainsFlapped,
 }
 
 /// How often each path was reached.

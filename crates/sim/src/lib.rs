@@ -26,6 +26,7 @@ mod joining;
 mod keeping;
 mod leaving;
 mod listing;
+mod loans;
 mod lookouts;
 mod meddling;
 mod offering;

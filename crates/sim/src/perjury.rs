@@ -11,6 +11,7 @@ use crate::adversary::Adversary;
 use crate::cast::KEYS;
 use crate::piracy::{Trick, digests};
 use crate::process::ProcessId;
+use crate::wire::EVERYONE;
 use crate::world::{SECOND, Seat, World};
 
 impl World {
@@ -78,6 +79,7 @@ impl World {
                 // Good MACs on a bad signature make locks that nobody can prove.
                 (_, sums) => self.dice.any(sums)?.0.signature.0[0] ^= 1,
             },
+            Signal::Slice(slice) if self.dice.percent(40) => self.swap_a_block(id, slice)?,
             Signal::Slice(slice) if self.dice.percent(50) => _ = slice.cargo.remove(self.dice.below(slice.cargo.len())),
             Signal::Slice(slice) => Arc::make_mut(self.dice.any(&mut slice.cargo)?).salt.0[0] ^= 1,
             Signal::Delivery { parcels, .. } => {
@@ -124,12 +126,15 @@ impl World {
 
     /// All adversaries name a new term of each of their ledgers, to some or all.
     pub fn lie_about_terms(&mut self) {
-        if self.cast.adversaries.is_empty() || !self.tries(Trick::Flapping) {
+        if self.cast.adversaries.is_empty() || !(self.piracy.is_relentless || self.tries(Trick::Flapping)) {
             return;
         }
         self.piracy.named_term += 1;
-        let (term, some) = (if self.now.is_multiple_of(997) { u32::MAX } else { self.piracy.named_term }, self.some());
-        let audience = self.dice.pick(&[some, crate::wire::EVERYONE]);
+        let (mut term, mut audience) = (self.piracy.named_term, EVERYONE);
+        if !self.piracy.is_relentless {
+            term = if self.now.is_multiple_of(997) { u32::MAX } else { term };
+            audience = if self.dice.percent(50) { self.some() } else { audience };
+        }
         for (id, ledger) in self.faulty_members() {
             for to in (0..self.processes.len()).filter(|to| audience >> to & 1 == 1) {
                 if self.processes[id].up {

@@ -59,6 +59,8 @@ pub struct Piracy {
     /// The made-up convoys, each until its tips are listed.
     forged: BTreeMap<ConvoyId, Option<Vec<Arc<Cargo>>>>,
     pub named_term: u32,
+    /// They name a new term to everybody at each occasion, whatever their tricks.
+    pub is_relentless: bool,
 }
 
 impl Piracy {
@@ -119,7 +121,7 @@ impl World {
 
     /// Lets an anchor's leaders pass until an adversary is its captain.
     pub fn make_a_faulty_captain(&mut self) -> Verdict {
-        let shared = Vec::from_iter(self.partitions().filter(|&at| self.network.ledgers_of(at).len() > 1));
+        let shared = self.shared_partitions();
         let anchors = |&(_, ledger): &_| shared.iter().any(|&partition| self.anchor_of(partition) == ledger);
         let candidates = Vec::from_iter(self.faulty_members().into_iter().filter(anchors));
         let Some((process, ledger)) = self.dice.any(candidates) else { return Ok(()) };
@@ -275,6 +277,18 @@ impl World {
         };
         let own = whole.map_or_else(|| truth.seals.iter().map(|(set, _)| *set).collect(), |set| vec![set]);
         Some(Slice::sealed(truth.head.clone(), cargo.clone(), Scheme::Simulated, secret, &own))
+    }
+
+    /// An aggregator puts a rival block in the place of its captain's.
+    pub fn swap_a_block(&mut self, id: ProcessId, slice: &mut Slice) -> Option<()> {
+        let cargo = self.dice.any(&mut slice.cargo)?;
+        let (seat, proposal) = (Seat { process: id, partition: cargo.partition }, as_proposal(&slice.head, cargo)?);
+        self.replica(seat)?;
+        let Message::Proposal(rival) = self.rival(seat, &proposal)? else { return None };
+        *cargo = Arc::new(with_block(cargo, rival.block.clone()));
+        self.note_block_seen(cargo.hash);
+        self.coverage.reach(Path::BlockSwapped);
+        Some(())
     }
 
     /// A captain lists a block that its replica hasn't made.

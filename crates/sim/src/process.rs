@@ -16,6 +16,7 @@ use crate::cast::{Cast, KEYS, ValidatorId};
 use crate::convoying::Engine;
 use crate::decay::Contents;
 use crate::dice::Dice;
+use crate::loans::Term;
 use crate::lookouts::Sight;
 use crate::opening::{Sides, disks_for_sides, slot, slots};
 use crate::reads::{Read, TokenRead};
@@ -92,6 +93,7 @@ pub struct Host {
     /// It drops records from memory, and reads them back from its pieces.
     pub reads_cold: bool,
     pub rumours: Rumours,
+    pub term: Term,
     pub reads: Vec<Read>,
     pub token_reads: Vec<TokenRead>,
     /// What each ledger had decided when the replica restarted, until it is ready for clients again.
@@ -267,6 +269,7 @@ impl World {
         let mut relayer = Relayer::new(process.secret.identity());
         process.parcels.extract_if(.., |(to, _)| *to == partition).for_each(|(_, parcel)| relayer.accept(parcel));
         let host = Host {
+            term: Term::at_start(&replica),
             replica,
             relayer,
             checkpoint,
@@ -283,6 +286,7 @@ impl World {
         process.hosts.insert(partition, host);
         process.reads.forget(partition);
         self.attend(seat);
+        self.check_last_votes(seat)?;
         self.check_standing(seat, &contents)
     }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Answer, Claim, ReadMessage, Row, Standing};
+use chimera_consensus::acceptor::Mark;
+use chimera_consensus::{Answer, Claim, Message, ReadMessage, Row, Standing};
 use chimera_types::{Height, Identity, Kind, PartitionId, SetId, Statement};
 
 use crate::adversary::Adversary;
@@ -112,21 +113,25 @@ impl World {
     }
 
     /// P4: a question that comes after a 2a has left is told of it, or of a later lock.
-    pub fn check_row_before(&self, seat: Seat, Statement { kind, ballot, height, .. }: &Statement) -> Verdict {
+    pub fn check_row_before(&self, seat: Seat, vote: &Statement) -> Verdict {
         let process = &self.processes[seat.process];
-        let host = &process.hosts[&seat.partition];
-        let is_two_a = |message: &_| matches!(message, chimera_consensus::Message::Vote(vote, _) if vote.statement.kind == Kind::TwoA);
-        let holds_another = host.held.iter().any(|(.., message)| is_two_a(message))
-            || process.engine.as_ref().is_some_and(|engine| engine.holds_a_two_a(seat.partition));
-        if *kind != Kind::TwoA || process.adversary.is_some() || holds_another {
+        if vote.kind != Kind::TwoA || process.adversary.is_some() {
             return Ok(());
         }
+        let host = &process.hosts[&seat.partition];
+        let held = host.held.iter().filter_map(|(.., it)| if let Message::Vote(it, _) = it { Some(it) } else { None });
+        let listed = process.engine.iter().flat_map(|engine| engine.unsynced_votes(seat.partition));
+        let queued = Vec::from_iter(held.chain(listed).map(|it| &it.statement).filter(|it| it.kind == Kind::TwoA));
         let sets = host.replica.sets();
         for (slot, &ledger) in sets.ledgers().iter().enumerate() {
             let set = sets.latest(ledger);
-            if ballot.sets.contains(&set.id) && set.weight_of(&process.secret.identity()) > 0 {
+            if vote.ballot.sets.contains(&set.id) && set.weight_of(&process.secret.identity()) > 0 {
+                // A lock of a later ballot may be lower. It has been sent already, or is waiting for a sync.
+                let locks = queued.iter().map(|it| Mark::of(it, ledger)).chain([self.restarts.lock(seat, ledger)]);
+                let later = locks.filter(|&lock| lock > Mark::of(vote, ledger)).flatten();
+                let least = later.map(|lock| lock.height).fold(vote.height, Height::min);
                 let row = process.reads.height(seat.partition, slot);
-                ensure!(row.is_none_or(|row| row >= *height), "P4: {seat:?} answers {row:?} after its 2a at {height}");
+                ensure!(row.is_none_or(|row| row >= least), "P4: {seat:?} answers {row:?} after its 2a at {least}");
             }
         }
         Ok(())

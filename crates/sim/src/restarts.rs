@@ -57,6 +57,11 @@ impl Restarts {
         }
     }
 
+    /// The highest 2a that a validator has released.
+    pub fn lock(&self, seat: Seat, ledger: LedgerId) -> Option<Mark> {
+        self.sent.get(&seat)?.votes(ledger).lock
+    }
+
     /// The sets in the ballots of those votes that a log's record has for none of their ledgers.
     pub fn sets_of_unlogged(&self, seat: Seat, record: &Acceptor) -> Vec<SetId> {
         let lacks = |vote: &Statement, ledger| {

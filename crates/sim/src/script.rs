@@ -26,6 +26,9 @@ impl World {
         self.trace_cast();
         self.heal()?;
         self.order_stock();
+        if self.timing.beat.is_some() && self.dice.percent(50) {
+            self.outlast_a_flapping_anchor()?;
+        }
         if self.timing.beat.is_some() && self.dice.percent(60) {
             self.make_a_faulty_captain()?;
         }
@@ -45,6 +48,7 @@ impl World {
         self.calm_down()?;
         if self.timing.beat.is_some() && self.cast.adversaries.is_empty() {
             self.book_in_convoys()?;
+            self.outlive_a_captain()?;
         }
         if self.has_leaving {
             self.leave_and_return()?;
@@ -71,24 +75,6 @@ impl World {
         self.check_deeds()?;
         self.check_restores()?;
         self.check_verdicts()
-    }
-
-    /// Whatever the faults have left, every ballot is lent again, and the judges then see each partition's votes in lists.
-    fn book_in_convoys(&mut self) -> Verdict {
-        let shared = Vec::from_iter(self.partitions().filter(|&at| self.network.ledgers_of(at).len() > 1));
-        for partition in shared {
-            let ledgers = self.network.ledgers_of(partition);
-            let seats = Vec::from_iter(ledgers.iter().flat_map(|&ledger| self.witnesses(partition, ledger)));
-            self.demand("the ballot is lent", |world| {
-                let keeper = seats.iter().find(|&&seat| !world.replica(seat).is_some_and(|replica| replica.is_lent()));
-                keeper.map_or(Ok(()), |seat| Err(format!("{seat:?} follows no captain")))
-            })?;
-            let (lists, bundle) = (self.coverage.count(Path::ListOfOneBs), self.bundle(partition));
-            self.order(Operation::Book(bundle));
-            self.demand("a bundle is answered", |world| world.all_answered(|_| true))?;
-            ensure!(self.coverage.count(Path::ListOfOneBs) > lists, "no list was signed for a bundle in {partition}");
-        }
-        Ok(())
     }
 
     /// P7: a flood holds nobody else up, and a hold ends in time although nothing else happens.
@@ -293,7 +279,7 @@ impl World {
         group((0..self.processes.len()).filter(|&id| self.processes[id].validator.is_some_and(|id| !needed(id))))
     }
 
-    fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
+    pub fn bring_home(&mut self, ledger: LedgerId) -> Verdict {
         let home = self.network.base_chain(ledger);
         // A revocation in a shared partition needs every ledger.
         let is_own = |order: &Order| order.owner() == Some(ledger) && !matches!(order.operation, Operation::Revoke(_));

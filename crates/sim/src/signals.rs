@@ -4,20 +4,62 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_consensus::Message;
-use chimera_consensus::convoy::{Cargo, ConvoyId, Signal, Signed};
-use chimera_types::{Identity, Kind, PartitionId, SetId, Vote, VoteSalt};
+use chimera_consensus::convoy::{Cargo, ConvoyId, ListShare, Signal, Signed};
+use chimera_types::{Ballot, Hash, Height, Identity, Kind, PartitionId, SetId, Statement, Vote, VoteSalt};
 
+use crate::piracy::digests;
 use crate::process::ProcessId;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
 
-/// The leaves of each convoy that any slice has shown. Of two versions of one, it has the first.
 #[derive(Default)]
-pub struct Register(BTreeMap<ConvoyId, BTreeMap<PartitionId, Arc<Cargo>>>);
+pub struct Register {
+    /// The leaves of each convoy that any slice has shown. Of two versions of one, it has the first.
+    convoys: BTreeMap<ConvoyId, BTreeMap<PartitionId, Arc<Cargo>>>,
+    /// What may be signed for the lists that correct captains have made.
+    sealed: BTreeSet<(ConvoyId, Hash)>,
+}
+
+/// The blocks that a validator has been offered since its start.
+#[derive(Default)]
+pub struct Offers {
+    /// Whether it had sent a higher 1b of that ballot when the block first came.
+    is_late: BTreeMap<Hash, bool>,
+    highest: BTreeMap<(PartitionId, Ballot), Height>,
+}
+
+impl Offers {
+    pub fn note_proposal(&mut self, block: Hash) {
+        self.is_late.insert(block, false);
+    }
+
+    pub fn note_signal(&mut self, signal: &Signal) {
+        match signal {
+            Signal::Slice(slice) => {
+                for Cargo { partition, ballot, height, hash, .. } in slice.cargo.iter().map(|cargo| &**cargo) {
+                    let highest = self.highest.get(&(*partition, ballot.clone()));
+                    self.is_late.entry(*hash).or_insert(highest.is_some_and(|highest| highest > height));
+                }
+            }
+            // A new captain votes for the block that it will build on.
+            Signal::Report { votes, .. } => votes.iter().for_each(|(_, vote)| self.note_proposal(vote.block)),
+            _ => {}
+        }
+    }
+
+    /// Rule 1 allows no 1b below an earlier one, so a signature that covers such a leaf stands for no cast vote.
+    fn judge(&mut self, partition: PartitionId, vote: &Statement) -> Verdict {
+        let highest = self.highest.entry((partition, vote.ballot.clone())).or_default();
+        let is_late = vote.height < *highest && self.is_late.get(&vote.block) == Some(&true);
+        ensure!(!is_late, "a leaf is signed that came after a higher vote: {vote:?}");
+        *highest = vote.height.max(*highest);
+        Ok(())
+    }
+}
 
 impl Register {
     pub fn leaves(&self, convoy: &ConvoyId) -> impl Iterator<Item = &Arc<Cargo>> {
-        self.0.get(convoy).into_iter().flat_map(BTreeMap::values)
+        self.convoys.get(convoy).into_iter().flat_map(BTreeMap::values)
     }
 
     /// The leaves that a signal bears on.
@@ -42,10 +84,19 @@ impl World {
     pub fn register(&mut self, signal: &Signal) -> bool {
         let Signal::Slice(slice) = signal else { return false };
         slice.cargo.iter().for_each(|cargo| self.note_block_seen(cargo.hash));
-        let leaves = self.register.0.entry(slice.head.id).or_default();
+        let leaves = self.register.convoys.entry(slice.head.id).or_default();
         let is_new = leaves.is_empty();
         slice.cargo.iter().for_each(|cargo| _ = leaves.entry(cargo.partition).or_insert_with(|| cargo.clone()));
         is_new
+    }
+
+    pub fn note_sealed(&mut self, id: ProcessId, signal: &Signal) {
+        if let Signal::Slice(slice) = signal
+            && slice.head.id.captain == self.processes[id].secret.identity()
+        {
+            let all = [Kind::OneB, Kind::TwoA].into_iter().flat_map(|kind| digests(slice, kind).into_values());
+            self.register.sealed.extend(all.map(|digest| (slice.head.id, digest)));
+        }
     }
 
     /// A validator's signatures leave it. Each must be on the list of exactly those of its votes that name the share's set.
@@ -53,7 +104,15 @@ impl World {
         let mut lists = BTreeSet::new();
         for (_, signal) in sends.iter().filter(|_| self.processes[id].adversary.is_none()) {
             let Signal::Shares { convoy, shares, .. } = signal else { return Err(format!("v{id} signs {signal:?}")) };
+            let is_sealed = |share: &ListShare| self.register.sealed.contains(&(*convoy, share.digest));
+            let needs_no_seal =
+                convoy.captain == self.processes[id].secret.identity() || self.is_faulty(&convoy.captain);
+            ensure!(needs_no_seal || shares.iter().all(is_sealed), "v{id} signs a list that its captain never made");
             lists.extend(shares.iter().map(|share| (*convoy, share.set)));
+        }
+        if let Some(engine) = self.processes[id].engine.as_mut().filter(|_| !lists.is_empty()) {
+            let mut one_bs = votes.iter().filter(|(_, vote)| vote.statement.kind == Kind::OneB);
+            one_bs.try_for_each(|(partition, vote)| engine.offers.judge(*partition, &vote.statement))?;
         }
         for (convoy, set) in lists {
             let salt = |vote: &Vote| vote.place.as_ref().map_or(VoteSalt([0; _]), |place| place.salt);
@@ -90,7 +149,8 @@ impl World {
                     let leak = sums.iter().find(|(sum, _)| !sets.is_empty() && !sets.contains(&sum.set));
                     ensure!(leak.is_none(), "P8: {sender} shows {name} {leak:?}");
                 }
-                Signal::Report { votes, .. } => {
+                Signal::Report { anchor, term, votes } => {
+                    self.check_reign(id, anchor.ledger, *term)?;
                     let leak = votes.iter().find(|(partition, vote)| {
                         !is_in(*partition, &vote.ballot.sets) && !self.is_known(id, *partition, peer)
                     });

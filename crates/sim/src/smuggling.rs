@@ -73,7 +73,8 @@ impl World {
     fn committed_tip(&self, seat: Seat) -> Option<(Ballot, Draft)> {
         let ((ballot, draft), replica) = (self.next_joint_block(seat)?, self.replica(seat)?);
         let is_committed = ballot.ledgers().all(|ledger| replica.decided(ledger).1 == draft.links[0].parent);
-        (is_committed && !self.chains.has_one_b_at(seat.partition, &ballot, draft.height)).then_some((ballot, draft))
+        (is_committed && self.chains.one_bs_at(seat.partition, &ballot, draft.height).is_empty())
+            .then_some((ballot, draft))
     }
 
     /// A true transfer, from a block that the base chain's validators have executed, and for now can't decide.

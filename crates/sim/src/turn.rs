@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chimera_consensus::{Message, Note, Output};
+use chimera_consensus::{Message, Note, Output, TimeoutReason};
 use chimera_node::Replica;
 use chimera_types::{Hash, Identity, Vote};
 
@@ -25,7 +25,12 @@ impl World {
             Input::Message(from, message) => {
                 self.trace_message(seat, &from, &message);
                 if let Message::Proposal(proposal) = &*message {
-                    self.note_block_seen(proposal.block.header.hash());
+                    let block = proposal.block.header.hash();
+                    self.note_block_seen(block);
+                    self.processes[seat.process]
+                        .engine
+                        .iter_mut()
+                        .for_each(|engine| engine.offers.note_proposal(block));
                 }
                 if self.overhear(seat, &from, &message) {
                     if let Message::Submit(entry) = &*message {
@@ -104,6 +109,7 @@ impl World {
         self.carry_parcels(seat);
         self.attend(seat);
         self.tell_engine(seat);
+        self.judge_loan(seat)?;
         // No real turn takes no time, and a deadline that stays in the past must not stop the clock.
         let soonest = self.now + MS / 10;
         let host = self.host(seat);
@@ -139,7 +145,9 @@ impl World {
     fn take_outputs(&mut self, seat: Seat, outputs: Vec<Output>) -> Verdict {
         outputs.into_iter().try_for_each(|output| {
             self.trace_output(seat, &output);
-            self.host(seat).relayer.observe(&output);
+            let host = self.host(seat);
+            host.relayer.observe(&output);
+            host.term.observe(&host.replica, &output);
             self.take_output(seat, output)
         })
     }
@@ -226,6 +234,7 @@ impl World {
             Note::Restricted(ledger) if self.exhaustion.is_some() && self.cast.is_sound(ledger) => Path::Restricted,
             Note::Restricted(_) if self.exhaustion.is_some() => return Ok(()),
             Note::Overdrawn if self.exhaustion.is_some() && !self.is_sound(seat.partition) => Path::Overdrawn,
+            Note::TimedOut(TimeoutReason::CaptainStarves) if process.adversary.is_none() => Path::StarverOpposed,
             Note::TimedOut(_) | Note::RefusedVote(..) => return Ok(()),
             // A ledger beyond its bound can certify a snapshot of another fork of its base chain.
             Note::Diverged(_) | Note::DivergedWithoutSnapshot(_) if !self.has_a_sound_ledger(seat.partition) => {

@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chimera_consensus::Message;
+use chimera_consensus::{Message, decode_last_votes};
 use chimera_types::testing::{Signing, take_signings};
-use chimera_types::{Ballot, Hash, Kind, List, PartitionId, Statement, Vote, VoteKey, VoteSalt};
+use chimera_types::{Ballot, Hash, Kind, List, PartitionId, Place, Statement, Vote, VoteKey, VoteSalt};
 
 use crate::cast::{ValidatorId, within_bound};
 use crate::process::ProcessId;
@@ -28,8 +28,10 @@ pub struct Signatures {
     /// Those that wait for a sync, or that a crash has taken before it.
     unsent: BTreeMap<Hash, Group>,
     sent: BTreeMap<Hash, Group>,
-    /// The votes that were judged in longer lists, by the digest of each alone. The simulator's forgers sum up such signatures.
+    /// The votes that were judged in longer lists, by the digest of each alone. The simulator's forgers may sign that in the
+    /// voter's name, and these are the ones that they have.
     listed: BTreeMap<Hash, Group>,
+    forged: BTreeMap<Hash, Group>,
     /// When each was made, and in which life of its process.
     recent: VecDeque<(Micros, ValidatorId, Hash, u32)>,
     one_bs: BTreeMap<(PartitionId, Statement), Group>,
@@ -116,12 +118,23 @@ impl World {
         Ok(())
     }
 
+    /// A last vote shows a log to be old only if its signature verifies, which for a listed one takes its path.
+    pub fn check_last_votes(&self, Seat { process, partition }: Seat) -> Verdict {
+        let stored = self.processes[process].last_votes.iter().filter_map(|all| all.get(&partition));
+        for Vote { statement, place, .. } in stored.flat_map(|bytes| decode_last_votes(bytes)) {
+            let digest = place.unwrap_or(Place::ALONE).digest(&statement, self.network.domain(partition), partition);
+            let has_sent = self.signatures.sent.get(&digest).is_some_and(|voters| voters >> process & 1 == 1);
+            ensure!(has_sent, "v{process} has kept a last vote that proves nothing: {statement:?}");
+        }
+        Ok(())
+    }
+
     /// Call this before anything else judges what a replica has concluded, and after each event.
     pub fn check_signatures(&mut self) -> Verdict {
-        let (cast, Signatures { unsent, sent, listed, recent, ballots, proven, .. }) =
+        let (cast, Signatures { unsent, sent, listed, forged, recent, ballots, proven, .. }) =
             (&self.cast, &mut self.signatures);
         for signing in take_signings() {
-            let (Signing::Made(_, digest) | Signing::Accepted(_, digest)) = signing;
+            let (Signing::Made(_, digest) | Signing::Forged(_, digest) | Signing::Accepted(_, digest)) = signing;
             let is_unsent = |&id: &ValidatorId| cast.is_correct(id) && sent.get(&digest).unwrap_or(&0) >> id & 1 == 0;
             let holder = |key: &VoteKey| cast.cards.iter().position(|card| card.vote_key == *key).filter(is_unsent);
             match signing {
@@ -131,9 +144,16 @@ impl World {
                         *unsent.entry(digest).or_default() |= 1 << voter;
                     }
                 }
+                Signing::Forged(key, _) => {
+                    if let Some(voter) =
+                        listed.get(&digest).and_then(|all| holder(&key).filter(|id| all >> id & 1 == 1))
+                    {
+                        *forged.entry(digest).or_default() |= 1 << voter;
+                    }
+                }
                 Signing::Accepted(keys, _) => {
                     proven.extend(ballots.remove(&digest).into_iter().flatten());
-                    let Some(voters) = unsent.get(&digest).map(|all| all & !listed.get(&digest).unwrap_or(&0)) else {
+                    let Some(voters) = unsent.get(&digest).map(|all| all & !forged.get(&digest).unwrap_or(&0)) else {
                         continue;
                     };
                     if let Some(voter) = keys.iter().filter_map(holder).find(|id| voters >> id & 1 == 1) {
@@ -158,7 +178,7 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use chimera_types::{Place, Scheme};
+    use chimera_types::Scheme;
 
     use super::*;
     use crate::LISTED_BIT;
@@ -216,7 +236,7 @@ mod tests {
     }
 
     /// A correct validator signs a list of 1b votes on these blocks, and shows the judges the first few.
-    fn sign_a_list(blocks: &[(u64, u8)], shown: usize) -> Verdict {
+    fn sign_a_list(blocks: &[(u64, u8)], shown: usize) -> Result<(World, ValidatorId, Vec<Leaf>), String> {
         let mut world = World::new(0, false);
         let voter = (0..).find(|&id| world.cast.is_correct(id) && world.cast.weights[0][id] > 0).unwrap();
         let (partition, set) = (world.network.base_chain(0), world.network.ledger(0).set.id);
@@ -230,13 +250,23 @@ mod tests {
         let list = List::new(leaves.iter().map(|(_, vote, _)| vote.leaf(domain, partition, salt)).collect()).unwrap();
         let digest = Place::digest(&list.place(0, salt), &leaves[0].1, domain, partition);
         world.processes[voter].secret.share(Scheme::Simulated, &digest);
-        world.judge_list(voter, &leaves[..shown])
+        world.judge_list(voter, &leaves[..shown]).map(|()| (world, voter, leaves))
     }
 
     #[test]
     fn every_leaf_of_a_list_is_judged_and_none_can_hide() {
-        assert_eq!(sign_a_list(&[(1, 1), (2, 2), (3, 3)], 3), Ok(()));
-        assert!(sign_a_list(&[(1, 1), (2, 2), (1, 3)], 3).unwrap_err().contains("evidence against itself"));
-        assert!(sign_a_list(&[(1, 1), (2, 2), (1, 3)], 2).unwrap_err().contains("signed something else"));
+        let verdict = |blocks, shown| sign_a_list(blocks, shown).map(drop);
+        assert_eq!(verdict(&[(1, 1), (2, 2), (3, 3)], 3), Ok(()));
+        assert!(verdict(&[(1, 1), (2, 2), (1, 3)], 3).unwrap_err().contains("evidence against itself"));
+        assert!(verdict(&[(1, 1), (2, 2), (1, 3)], 2).unwrap_err().contains("signed something else"));
+    }
+
+    #[test]
+    fn a_single_signature_that_leaks_fails_the_run_although_its_vote_was_judged_in_a_list() {
+        let (mut world, voter, leaves) = sign_a_list(&[(1, 1), (2, 2)], 2).unwrap();
+        let ((partition, vote, _), key) = (leaves[0].clone(), world.processes[voter].secret);
+        let share = key.share(Scheme::Simulated, &vote.digest(&world.network, partition));
+        assert!(Vote::new(vote, share).signed_by(&key.vote_key(), &world.network, partition));
+        assert!(world.check_signatures().unwrap_err().contains("was never judged"));
     }
 }

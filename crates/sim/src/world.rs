@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use chimera_consensus::{Message, SnapshotJob, Timing};
-use chimera_types::{Hash, Identity, Network, PartitionId};
+use chimera_types::{Hash, Identity, LedgerId, Network, PartitionId};
 
 use crate::books::Books;
 use crate::cast::Cast;
@@ -102,6 +102,8 @@ pub struct World {
     pub chains: Chains,
     pub signatures: Signatures,
     pub register: Register,
+    /// The highest term that a correct process has entered on each base chain.
+    pub base_terms: BTreeMap<LedgerId, u32>,
     pub books: Books,
     pub pulls: Pulls,
     pub openings: Openings,
@@ -158,6 +160,7 @@ impl World {
             chains: Chains::new(&cast),
             signatures: Signatures::default(),
             register: Register::default(),
+            base_terms: BTreeMap::new(),
             books: Books::default(),
             pulls: Pulls::default(),
             openings: Openings::default(),

@@ -1,6 +1,5 @@
 use chimera_sim::{
-    CHANGING_BIT, CONVOY_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT,
-    run, survey,
+    CHANGING_BIT, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
 };
 
 /// Twelve of each theme. The rarest path comes about eight times in them, whatever a change does to each single run.
@@ -20,10 +19,15 @@ fn the_fixed_seeds_keep_every_promise_and_reach_every_path() {
 
 #[test]
 fn a_seed_gives_the_same_run_twice_and_another_seed_does_not() {
-    let runs = || (0..8).map(|seed| run(seed, false).unwrap()).collect::<Vec<_>>();
-    let first = runs();
-    assert_eq!(first, runs());
-    assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+    // Each thread has two different seeds, so whatever one run leaves behind would show.
+    let runs = std::thread::scope(|scope| {
+        let start = |seed| scope.spawn(move || [seed, (seed + 1) % 8].map(|seed| run(seed, false).unwrap()));
+        Vec::from_iter(Vec::from_iter((0..8).map(start)).into_iter().map(|thread| thread.join().unwrap()))
+    });
+    for (seed, [first, second]) in runs.iter().enumerate() {
+        assert_eq!(*second, runs[(seed + 1) % 8][0]);
+        assert_ne!(first.digest, second.digest);
+    }
 }
 
 #[test]
@@ -67,8 +71,12 @@ fn quorums_with_parts_serve_wherever_others_do() {
 #[test]
 fn six_ledgers_that_share_their_validators_keep_every_promise() {
     let first = WIDE_BIT + LISTED_BIT + OPENING_SEEDS.start;
-    let failures = Vec::from_iter(survey(first..first + 8, cores(), |_| {}).failures.iter().map(ToString::to_string));
+    let survey = survey(first..first + 8, cores(), |_| {});
+    let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in [Path::ListOfOneBs, Path::ListOfTwoAs, Path::ListOfTips, Path::ListOfSeveralBlocks, Path::Delivered] {
+        assert!(survey.coverage.count(path) > 0, "{path:?}");
+    }
 }
 
 #[test]
@@ -90,18 +98,5 @@ fn trips_change_their_suppliers_amid_everything_else() {
         [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate, Path::PoolAdded, Path::LedgerDropped]
     {
         assert!(survey.coverage.count(path) > 0, "{path:?}");
-    }
-}
-
-#[test]
-fn convoys_keep_every_promise_and_their_votes_are_judged() {
-    for (first, count) in [(CONVOY_BIT, 32), (CONVOY_BIT + WIDE_BIT + OPENING_SEEDS.start, 4)] {
-        let survey = survey(first..first + count, cores(), |_| {});
-        let failures: Vec<_> = survey.failures.iter().map(ToString::to_string).collect();
-        assert!(failures.is_empty(), "{}", failures.join("\n"));
-        for path in [Path::ListOfOneBs, Path::ListOfTwoAs, Path::ListOfTips, Path::ListOfSeveralBlocks, Path::Delivered]
-        {
-            assert!(survey.coverage.count(path) > 0, "{path:?}");
-        }
     }
 }

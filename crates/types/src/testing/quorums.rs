@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 use std::sync::Arc;
 
-use super::signatures::unwatched;
+use super::signatures::forge;
 use crate::{
     Aggregate, Committee, Hash, List, Part, Place, Quorum, Scheme, Secret, Sets, Signers, Statement, ValidatorSet,
     Vote, VoteSalt,
@@ -30,7 +30,7 @@ fn sum(
     for key in keys {
         if let Some(seat) = committee.index_of(&key.borrow().identity()) {
             signers.insert(seat);
-            shares.push(unwatched(|| key.borrow().share(scheme, digest)));
+            shares.push(forge(scheme, key.borrow(), digest));
         }
     }
     Some((signers, scheme.aggregate(shares.iter())?))
@@ -56,7 +56,7 @@ pub fn place_among(sets: &Sets, statement: &Statement, count: usize, seed: u64) 
 /// One key's vote at this place in a list.
 pub fn vote_at(sets: &Sets, statement: Statement, place: Place, key: &Secret) -> Vote {
     let digest = place.digest(&statement, sets.network().domain(sets.partition()), sets.partition());
-    Vote::listed(statement, unwatched(|| key.share(sets.network().scheme(), &digest)), place)
+    Vote::listed(statement, forge(sets.network().scheme(), key, &digest), place)
 }
 
 /// The part that those keys make which are in the set, if any is.

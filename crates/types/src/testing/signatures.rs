@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use crate::keys::DecodedKey;
-use crate::{Aggregate, Hash, Identity, Share, Signature, VoteKey};
+use crate::{Aggregate, Hash, Identity, Scheme, Secret, Share, Signature, VoteKey};
 
 /// The costly operations that the scheme has stood in for, so that a simulation can charge their time.
 #[derive(Debug, Clone, Copy, Default)]
@@ -23,6 +23,8 @@ pub fn take_simulated_work() -> SimulatedWork {
 #[derive(Debug)]
 pub enum Signing {
     Made(VoteKey, Hash),
+    /// This module's helpers have made it in the voter's name.
+    Forged(VoteKey, Hash),
     /// A sum of these keys' signatures has passed a check.
     Accepted(Vec<VoteKey>, Hash),
 }
@@ -34,15 +36,16 @@ pub fn watch_signings() {
     SIGNINGS.set(Some(Vec::new()));
 }
 
-/// Those since the last call, in order. What this module's own helpers sign is left out.
+/// Those since the last call, in order.
 pub fn take_signings() -> Vec<Signing> {
     SIGNINGS.with_borrow_mut(|all| all.as_mut().map(std::mem::take)).unwrap_or_default()
 }
 
-pub(super) fn unwatched<T>(sign: impl FnOnce() -> T) -> T {
-    let (record, result) = (SIGNINGS.take(), sign());
+pub(super) fn forge(scheme: Scheme, key: &Secret, digest: &Hash) -> Share {
+    let (record, share) = (SIGNINGS.take(), key.share(scheme, digest));
     SIGNINGS.set(record);
-    result
+    report(|| Signing::Forged(key.vote_key(), *digest));
+    share
 }
 
 fn report(signing: impl FnOnce() -> Signing) {
