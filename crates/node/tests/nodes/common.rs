@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -253,6 +253,17 @@ impl Drop for Unreadable {
         std::fs::remove_file(&self.0).unwrap();
         let _ = std::fs::rename(self.0.with_added_extension("kept"), &self.0);
     }
+}
+
+/// Replaces a folder. No test here may start a program such as `cp`, since a child briefly holds the sockets and locks of
+/// the other tests' nodes, which then can't start again.
+pub fn try_copy(from: &Path, to: &Path) -> std::io::Result<()> {
+    std::fs::remove_dir_all(to).ok();
+    std::fs::create_dir(to)?;
+    std::fs::read_dir(from)?.try_for_each(|entry| {
+        let (from, to) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
+        if from.is_dir() { try_copy(&from, &to) } else { std::fs::copy(from, to).map(drop) }
+    })
 }
 
 pub fn is_booked(replica: &Replica, key: &str) -> bool {

@@ -180,8 +180,9 @@ fn keep_a_write(cluster: &Cluster, number: u8) -> Job {
     kept.unwrap()
 }
 
+/// A running node may remove a file meanwhile.
 fn copy_folder(from: &Path, to: &Path) {
-    eventually("a copy", || std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    eventually("a copy", || try_copy(from, to).is_ok());
 }
 
 /// Stops a validator's common worker until the sender is dropped, and tells whether it had decided the booking.

@@ -9,14 +9,8 @@ use chimera_store::{Durability, Store};
 use chimera_types::Disk;
 use serde_json::json;
 
-/// It starts no `cp`, since a child briefly holds the sockets of the other tests' nodes.
 fn copy(from: &Path, to: &Path) {
-    std::fs::remove_dir_all(to).ok();
-    std::fs::create_dir(to).unwrap();
-    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.is_dir() { copy(&from, &to) } else { _ = std::fs::copy(from, to).unwrap() }
-    }
+    try_copy(from, to).unwrap();
 }
 
 /// A stopped validator that is alone in both ledgers, and its data directory.
