@@ -97,9 +97,11 @@ fn root_may_not_write_to_another_users_data_directory() {
 #[test]
 fn a_founders_disk_needs_no_folder_of_a_ledger_that_its_config_omits() {
     let mut cluster = Cluster::new(&[0], &[0]);
-    cluster.start_first(0);
-    cluster.stop(0);
     let config = chimera_node::Config { ledgers: vec!["hotel".into()], ..cluster.config(0) };
+    // It must not run the other ledger, since a disk that has had a log of that would have lost something.
+    chimera_node::initialize(&config).unwrap();
+    cluster.start_with(0, &config);
+    cluster.stop(0);
     std::fs::remove_dir_all(config.data_dir.join("rail.store")).unwrap();
     let backup = cluster.dir.path().join("backup");
     assert!(back_up(&cluster.config(0), &backup, OnDamage::Fail).is_err());
