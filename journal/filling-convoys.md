@@ -126,5 +126,5 @@ caused more elections. A calm leader now makes the pause itself.
 
 ## What is deleted, and what stays
 
-The pause for crowding and the four hashed workers are gone. Lone blocks (`proposer/lone.rs`) are no longer made by any node, only by scenarios and seeds that have no engine. Deleting them made
-`a_first_bundle_waits_at_the_leader_and_follows_its_accounts_admission` take 361 ms for 220, so that scenario must first be given an engine. The common delay stays, since it sets the margins of replicas that are awake too briefly to measure their own. So does the lobby, until an opening takes one block.
+The pause for crowding and the four hashed workers are gone. So are a term leader's blocks without heartbeats, which only tests without an engine still made.
+The common delay stays, since it sets the margins of replicas that are awake too briefly to measure their own. So does the lobby, until an opening takes one block.

@@ -518,11 +518,6 @@ impl Mempool {
         self.queue.has_work_for(ballot, essential_only, cx.now.monotonic)
     }
 
-    /// When the first of a leader's entries came, if validators have carried them all.
-    pub fn has_only_carried_since(&self) -> Option<Duration> {
-        self.queue.has_only_carried_since()
-    }
-
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.
     pub fn watched_since(&self, ledger: LedgerId, joint: bool) -> Option<Duration> {
         self.tracked.values().filter(|item| item.waits_for(ledger, joint)).filter_map(Tracked::owed_since).min()

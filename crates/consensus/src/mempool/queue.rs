@@ -278,15 +278,6 @@ impl Queue {
             .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, essential_only).is_some())
     }
 
-    pub fn has_only_carried_since(&self) -> Option<Duration> {
-        let mut ready = self.entries.values().filter(|queued| queued.awaited.is_empty());
-        ready
-            .clone()
-            .next()
-            .map(|first| first.born_at)
-            .filter(|_| ready.all(|queued| queued.admission.author.is_none()))
-    }
-
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
     pub fn pick(&mut self, ballot: &Ballot, essential_only: bool, aim: Aim, now: Duration) -> Picked {
         self.pick_more(Picked::default(), ballot, essential_only, aim, now)

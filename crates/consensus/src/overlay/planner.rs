@@ -166,22 +166,6 @@ impl Planner {
         self.sent.iter().rev().take_while(|&&(sent, _)| sent > height).last().map(|&(_, at)| at)
     }
 
-    /// When a decision, or the vote of a member who is present, will be overdue. `None` if all have come.
-    pub fn overdue_at(&self, cx: &Context, decided: Height, margin: Duration) -> Option<Duration> {
-        let late_at = |region: &Region| {
-            let members = region.seats.iter().map(|&seat| &self.members[seat]);
-            let voted = members.filter(|member| member.present_since.is_some()).map(|member| member.voted).min()?;
-            Some(self.sent_above(voted)? + cx.round_trip_to_region(&region.name) + margin)
-        };
-        self.placement.regions.iter().filter_map(late_at).chain(self.stalls_at(cx, decided, margin)).min()
-    }
-
-    /// Whether an absent member is connected. It comes back by answering heartbeats.
-    pub fn misses_anybody(&self, detector: &FailureDetector) -> bool {
-        let mut members = self.members.iter().zip(self.placement.members());
-        members.any(|(member, identity)| member.present_since.is_none() && detector.heard_at(&identity).is_some())
-    }
-
     /// The lowest proposal that a member may lack.
     pub fn first_lacked_by(&self, identity: &Identity) -> Height {
         let member = self.placement.committee.index_of(identity).map(|seat| self.members[seat]).unwrap_or_default();

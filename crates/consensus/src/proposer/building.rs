@@ -104,10 +104,10 @@ impl Lead {
         }
         let frugal = self.is_frugal(facts, ballot);
         let has_entries = mempool.has_work_for(cx, ballot, frugal);
-        let gathering = has_entries.then(|| self.gathers_until(facts, mempool).max(self.pauses_until(cx))).flatten();
-        let work = (has_entries && gathering.is_none()) || is_owed(facts, ballot, tip, frugal);
+        let pause = self.pauses_until(cx).filter(|_| has_entries);
+        let work = (has_entries && pause.is_none()) || is_owed(facts, ballot, tip, frugal);
         let expiry = expiry_at(facts, app, ballot).filter(|_| !frugal);
-        self.block_due(cx, facts.detector, work, expiry.into_iter().chain(gathering).min())
+        self.block_due(cx, facts.detector, work, expiry.into_iter().chain(pause).min())
     }
 
     /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that

@@ -8,11 +8,16 @@ use chimera_types::{Ballot, Block};
 use super::Lead;
 use super::building::is_padding;
 use crate::context::Context;
-use crate::durations::{TENURE_MIN, WAKING};
+use crate::durations::{TAIL_DELAY, TENURE_MIN, WAKING};
 use crate::facts::Facts;
 use crate::mempool::Mempool;
 
 impl Lead {
+    /// Whether work comes so seldom that it needs no pause.
+    pub(super) fn is_sparse(&self, cx: &Context) -> bool {
+        cx.config.partition.is_opened() && self.usual_lull >= TAIL_DELAY
+    }
+
     /// Takes a block just built for its last, if that leaves no entry behind. Members must have learned of the term by then.
     pub(super) fn wind_down(&mut self, facts: Facts, mempool: &Mempool, ballot: &Ballot, Block { header, .. }: &Block) {
         let (cx, now) = (facts.cx, facts.cx.now.monotonic);

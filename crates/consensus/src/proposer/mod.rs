@@ -6,7 +6,6 @@ mod command;
 mod dating;
 mod heartbeats;
 mod lending;
-mod lone;
 mod opening;
 mod tempo;
 #[cfg(test)]
@@ -23,7 +22,6 @@ use self::command::Command;
 pub(crate) use self::command::{FILLERS_MAX, Taking};
 use self::dating::Held;
 pub(crate) use self::dating::Release;
-use self::lone::Announced;
 use self::opening::{Opening, Tip};
 pub use self::tempo::Busiest;
 use self::tempo::Tempo;
@@ -69,7 +67,6 @@ pub(crate) struct Lead {
     reports: BTreeSet<Identity>,
     locks: BTreeMap<(Identity, LedgerId), Mark>,
     last: Option<Proposed>,
-    announced: Option<Announced>,
     held: Option<Held>,
     /// A slow block's height, and until when the next waits for its polka. It would grow too old in the voters' queues.
     awaited: Option<(Height, Duration)>,
@@ -82,8 +79,6 @@ pub(crate) struct Lead {
     /// When it last built one with entries, and a moving average of how long it has waited for work beyond its pace.
     worked_at: Duration,
     usual_lull: Duration,
-    /// Since when it has built blocks with no pause that voters would take for the end of its tenure.
-    spell_began_at: Duration,
     /// When a block last recorded a verdict, and when one last did so early.
     settled_at: Duration,
     settled_early_at: Duration,
@@ -203,25 +198,18 @@ impl Lead {
 
     pub fn on_built(&mut self, cx: &Context, work: u64, settles_early: bool) {
         self.busy_for = BUSY_TIME_PER_WORK * work.min(BLOCK_WORK_MAX) as u32;
-        if cx.now.monotonic >= self.built_at + TENURE_MIN {
-            self.spell_began_at = cx.now.monotonic;
-        }
         (self.built_at, self.owes_block) = (cx.now.monotonic, false);
         self.settled_early_at = if settles_early { cx.now.monotonic } else { self.settled_early_at };
     }
 
     pub fn on_proposed(&mut self, facts: Facts, proposal: &Proposal, block: Hash, settles: bool) {
         let (height, bytes, now) = (proposal.block.header.draft.height, proposal.block.size(), facts.cx.now.monotonic);
-        let is_lone = self.is_lone(facts, proposal);
         self.first = if self.is_new { height } else { self.first };
         self.window.on_proposal(height, bytes, now);
         (self.last, self.is_new) = (Some(Proposed { height, block, more: proposal.more, bytes }), false);
         self.settled_at = if settles { now } else { self.settled_at };
         self.planner.on_proposal(height, now);
         self.tempo.on_proposal(height, bytes, now);
-        if !is_lone {
-            self.announce();
-        }
     }
 
     /// How late a vote may be.
@@ -301,8 +289,6 @@ pub(crate) struct Proposer {
     inquirers: BTreeSet<Identity>,
     /// A moving average of how late they went out, beyond what the work of a block explains.
     lateness: Duration,
-    /// When members will have had the time to answer the heartbeats that announced a lone block.
-    answers_due_at: Duration,
     /// The process is about to stop.
     leaving: bool,
 }
@@ -357,7 +343,6 @@ impl Proposer {
                     reports: BTreeSet::from([cx.me]),
                     locks: BTreeMap::new(),
                     last: None,
-                    announced: None,
                     held: None,
                     awaited: None,
                     is_new: true,
@@ -366,7 +351,6 @@ impl Proposer {
                     busy_for: Duration::ZERO,
                     worked_at: now,
                     usual_lull: 2 * TAIL_DELAY * u32::from(cx.config.partition.is_opened()),
-                    spell_began_at: now,
                     settled_at: now,
                     settled_early_at: Duration::ZERO,
                     handoff: None,
@@ -435,7 +419,7 @@ impl Proposer {
             // Otherwise half of a lone booking's messages would be heartbeats.
             let busy_for = self.woke_at.map_or(BUSY_FOR, |at| lead.built_at.saturating_sub(at).min(BUSY_FOR));
             let busy_for = busy_for * u32::from(!lead.is_sparse(cx) && lead.pauses_until(cx).is_none());
-            lead.announced.is_some_and(|last| last.height <= decided(ballot) && cx.now.monotonic >= last.at + busy_for)
+            lead.last.is_some_and(|last| last.height <= decided(ballot) && cx.now.monotonic >= lead.built_at + busy_for)
                 && lead.held.is_none()
                 && !cx.has_convoys()
         })
@@ -455,7 +439,6 @@ impl Proposer {
     pub fn beat_at_once(&mut self) {
         (self.beat_at, self.respite) = Default::default();
         self.dormant_beats = self.dormant_beats.min(1);
-        self.leads.values_mut().for_each(Lead::announce);
     }
 
     /// Notes that heartbeats go out now, and returns whether they say that this leader is idle.
@@ -471,7 +454,7 @@ impl Proposer {
             // Only a new partition has no member that must still learn of a change of leader.
             let rests_at_once = lead.pauses_until(cx).is_some()
                 || (lead.is_sparse(cx) && ballot.is_joint() && (ballot.term == 0 || lead.age(cx) >= WAKING));
-            let built_at = lead.announced.map(|last| last.at).filter(|_| !rests_at_once);
+            let built_at = (!rests_at_once).then_some(lead.built_at);
             let last_act = built_at.max(lead.handoff.map(|(_, at)| at));
             last_act.is_none_or(|at| now >= at + DORMANT_AFTER) && lead.sounded_at.is_none()
         };
@@ -507,17 +490,14 @@ impl Proposer {
     ) -> Option<u32> {
         let (is_dormant, lead, now) = (self.is_dormant(), self.leads.get_mut(ballot)?, cx.now.monotonic);
         // A lone booking must not wait for a change of leader, nor bring one about.
-        let has_served = lead.has_served_sparsely(cx);
-        let is_waking = is_dormant || (!self.idle && !has_served && self.woke_at.is_some_and(|at| now < at + WAKING));
+        let is_waking = is_dormant || (!self.idle && self.woke_at.is_some_and(|at| now < at + WAKING));
         // On a single host no other leader has cores of its own.
         let lateness = self.lateness * u32::from(!cx.members.placement(ballot).on_one_host);
         // After a stall of its own, or while everyone is slow, the votes are probably in a queue.
-        let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now)
-            && now < self.beat_at + HEARTBEAT * 3 / 2
-            && now >= self.answers_due_at;
+        let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now) && now < self.beat_at + HEARTBEAT * 3 / 2;
         let fitness = match () {
             _ if self.leaving || (deaf && !detector.is_slowed()) => Fitness::Unable,
-            _ if self.idle && !has_served => Fitness::Idle,
+            _ if self.idle => Fitness::Idle,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
             _ => Fitness::Busy,
         };

@@ -103,13 +103,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && !(self.reader.needs_news(cx) || self.is_block_due(Asker::Voter) || cx.members.has_rivals())
     }
 
-    /// Whether the leader makes its blocks without heartbeats, and this replica has nothing against it.
+    /// Whether a captain makes the blocks, which have no heartbeats, and this replica has nothing against it.
     fn has_lone_blocks(&self) -> bool {
-        let (cx, first) = (&self.cx, self.cx.ledgers()[0]);
-        (cx.config.partition.is_opened() || self.is_lent())
-            && self.is_joint()
-            && self.has_dormant_leader(first)
-            && !cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
+        self.is_lent() && !self.cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
     }
 
     fn has_dormant_leader(&self, ledger: LedgerId) -> bool {

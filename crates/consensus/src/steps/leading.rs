@@ -120,7 +120,6 @@ impl<D: Disk> Leading<'_, D> {
     }
 
     fn send_heartbeats(&mut self) {
-        self.proposer.announce_if_due(facts!(self));
         if heartbeat_due(facts!(self), self.proposer).is_none_or(|at| self.cx.now.monotonic < at) {
             return;
         }
@@ -155,7 +154,7 @@ pub(crate) fn deadline(
 ) -> Option<Duration> {
     let proposals =
         proposer.ballots().filter_map(|ballot| proposer.get(ballot)?.proposal_due(facts, app, mempool, ballot));
-    proposals.chain(heartbeat_due(facts, proposer)).chain(proposer.announcement_due(facts)).min()
+    proposals.chain(heartbeat_due(facts, proposer)).min()
 }
 
 fn heartbeat_due(facts: Facts, proposer: &Proposer) -> Option<Duration> {

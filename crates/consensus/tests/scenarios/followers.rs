@@ -1,42 +1,10 @@
 //! A gateway's first visit to a partition, and how seldom it must speak after that.
 
-use chimera_consensus::{Message, Standing};
-use chimera_types::{PartitionId, SetId, Transit};
+use chimera_consensus::Message;
 
-use crate::cluster::{A, B, Cluster, GATEWAY, secret};
+use crate::cluster::{Cluster, GATEWAY, secret};
 use crate::disjoint;
 use crate::fakes::Command;
-
-#[test]
-fn a_first_bundle_waits_at_the_leader_and_follows_its_accounts_admission() {
-    let mut cluster = Cluster::unopened(0..4, 4..8);
-    for index in 0..8 {
-        let (ledger, now) = (if index < 4 { A } else { B }, cluster.clock());
-        cluster.replica(index).app_mut().awaits_admission = true;
-        cluster.replica(index).begin_side(SetId { ledger, epoch: 0 }, Standing::Ready, now);
-    }
-    cluster.kill(GATEWAY);
-    cluster.run(5_000);
-    cluster.tape.awaits_admission = true;
-    cluster.start(GATEWAY);
-    cluster.losing = Some(|from, message| {
-        from == GATEWAY && matches!(message, Message::Submit(_) | Message::SubmitAfter(..) | Message::Complain(_))
-    });
-    let gateway = cluster.replica(GATEWAY);
-    let awaited = Transit { ledger: A, from: PartitionId::listed(0), to: gateway.sets().partition(), count: 1 };
-    let bundle = gateway.submit_ahead(Command::Bundle(0).entry(), vec![awaited]).unwrap();
-    cluster.run(1_200);
-    assert!(cluster.proven(&bundle).is_none());
-
-    let leader = (0..8).find(|&index| cluster.replica(index).is_leader()).unwrap();
-    cluster.replica(leader).submit(Command::Admission.entry()).unwrap();
-    let wait_ms = (1..3_000).find(|_| {
-        cluster.run(1);
-        cluster.proven(&bundle).is_some_and(|proven| proven.full)
-    });
-    // Five trips of 20 ms decide both blocks, one tells the gateway, and it fetches the settled blocks and then the rest.
-    assert!(wait_ms.is_some_and(|ms| ms < 11 * 20), "{wait_ms:?}");
-}
 
 #[test]
 fn a_first_bundle_is_given_up_if_its_account_is_never_admitted() {

@@ -2,6 +2,7 @@
 
 mod captains;
 mod flooding;
+mod newcomers;
 mod offenders;
 mod sea;
 mod storms;

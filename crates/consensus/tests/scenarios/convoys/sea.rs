@@ -228,8 +228,13 @@ impl Sea {
         let now = self.clock();
         self.replica(GATEWAY, id).tick(now);
         let entry = self.replica(GATEWAY, id).submit(command.entry()).unwrap();
-        self.entries.insert(entry, (id, self.now, None));
+        self.watch(id, entry);
         entry
+    }
+
+    /// The gateway has just sent this entry.
+    pub fn watch(&mut self, id: PartitionId, entry: Hash) {
+        self.entries.insert(entry, (id, self.now, None));
     }
 
     /// Submits a bundle to each partition in turn, so many every 10 ms.
