@@ -14,8 +14,10 @@ table's first rows show that the judges would notice, and not that the node is r
 **The judges compute each list themselves**, from the votes that leave with a signature, and the simulated scheme tells them what was really signed. They first took
 salts from the slices on the wire. That gave a false alarm in one of 400 seeds, probably when a captain signed before it had sent any slice, so the votes now carry the salts.
 
-**Convoys come with a bit of the seed, and 36 fixed seeds have it.** They should be in three of every four seeds, which is one line in `draw_beat`: `(seed + seed / 16) % 4 != 3`. Seeds 0 to 191 then
-reach every path, the 19 of convoys too, in 17.9 million events where 21.2 million are usual. But one of the 408 fixed seeds then fails, for the open bug below, so that waits for its fix.
+**Three seeds in four have convoys.** The fourth has none, so that terms' own leaders, who serve busy partitions and every mishap, still make many blocks. Seeds 0 to 191 take 18.0 million events,
+where they took 21.2 without convoys, and the 36 seeds that convoys had to themselves are gone. But attacks on a term's leader now have fewer occasions: the rarest paths came 2 to 4 times in those
+seeds, where they had come about 8 times. One change of the code in three would then have failed the test by chance. More fixed seeds would cost every run, so the test adds 32 at a time only
+while a path is unreached. No test pins a single seed.
 
 **Each kind of adversary treats a leaf as it would a proposal**, so rival blocks, wrong outcomes and smuggled imports needed no second form. Tricks that only convoys allow
 are drawn for a whole run. With one captain for each anchor, chance put an adversary in command too seldom: smuggling fell from at least 14 runs in 192 to 3. So leaders of the
@@ -27,10 +29,11 @@ anchor's base chain are restarted until one is.
 |---|---|---|
 | **A 2a without a polka** | An aggregator sent one ledger's true sum and a short one for another. That verified as a quorum of the first alone, and the voter locked on it. One faulty validator was enough. | 2 of the first 96 seeds with made-up sums |
 | A validator that had left was told of later decisions | A delivery withheld the block, and still sent its height and hash. | 3 of the first 48 seeds |
-| **Open: a newly opened partition never gets its first block** | Unknown. Every validator had restarted before any block, and was then ready in the first term, under a faulty captain. For 90 s nobody submitted an import, proposed or timed out, so gateways were never admitted and a move out of it waited. | Seed 2^48 + 2^30 + 12, with that line in `draw_beat` |
+| **An opened partition never got its first block** | A view owes a block from its opening on, and a restart forgot that. Imports are too early for any mempool until the first block, so nothing called for one. It took a restart of every validator in between. The faulty captain in that run was a false lead. Without convoys, a term's leader makes a block at every start. | Seed 2^48 + 2^30 + 12 at dee89216 |
 
 Four other alarms were the judges' own. One took a forger's sum of listed votes for a signature that was never judged. One asked whether a subscriber was known after the very
 block that removed it. One let a Byzantine anchor's rival set count as a stranger. One took a hold for long over when it had run out in a void block, and ran out again after the merge.
+A fifth demanded a row as high as a late 2a, although its voter had since sent a lock of a later ballot at a lower height. A sixth forgot that a new captain votes for a block that was only reported to it.
 
 ## What catches each rule
 
@@ -56,16 +59,27 @@ Each rule was taken out alone, behind a switch in a copy of 55a9f2d9, and up to 
 | A listed vote is among the last votes | 25 | A validator starts as if no vote could be missing. |
 | A lent ballot has a deadline | 10 | An operation is never answered. |
 
-**No seed caught these**, in 48 tries each:
+No seed caught eight more rules in 48 tries each, and four weren't tried. Most of those only waste a ballot when they are broken, and the goals allow 90 s. So `loans.rs` judges the rule itself, or
+stages the one case in which it counts. Each was then taken out in the same way:
 
-- MACs count only after a verified polka of the ballot (96 tries). A judge now checks that rule itself, but wasn't tried against its removal.
-- A new captain restarts no deadline, and a term needs over a third of the anchor. Flapping was then rare, and has been made commoner.
-- A leader lends only after a committed block, and a captain heeds reports. Without them a ballot is wasted, and the goals allow 90 s for an election.
-- The captain's signature on a list is checked, and a last vote keeps its path.
-- A ledger checks its own imports in a lent ballot. Smuggling was then rare too.
+| Taken out | Seed | The judge says |
+|---|--:|---|
+| MACs count only after a verified polka of the ballot | 0 | MACs are believed before any polka was verified. |
+| A new captain restarts no deadline | 3 | Beside an anchor that only names captains, a transfer never arrives. |
+| A term needs over a third of the anchor | 2 | A voter follows a term that the anchor never reached. |
+| A leader lends only after a committed block | 1 | A term is lent that has decided nothing. |
+| A captain heeds reports | 0 | After a captain's death, the next passes over a reported block. |
+| The captain's signature on a list is checked | | A list is signed that its captain never made. |
+| A last vote keeps its path | 8 | A kept vote proves nothing. |
+| A ledger checks its own imports in a lent ballot | 2 | P3. Smuggling had only been too rare before. |
+| No root for all ledgers: a host signs the anchor's list for its other sets | 8 | It has signed something else than its votes. |
+| A leaf is recorded before the next is judged: both rivals in one list pass | 2 | The same |
+| A late ancestor isn't cast | | A leaf is signed that came after a higher vote. |
+| A row has a lent ballot's lock | 0 | P4 |
 
-**These weren't taken out:** that there is no root for all ledgers, that a leaf is recorded before the next is judged, and that a late ancestor isn't cast, since no single line holds them; and the deposing of a
-starving captain. Checksums can't cancel, so only `false_parts_that_cancel_in_a_plain_sum_are_refused` in `chimera-types` covers the random weights.
+**The deposing of a starving captain needs a scenario.** It is no promise for any one run, since voters who only follow others' timeout votes have seen no starving, and may leave the rest short of a quorum.
+The simulator demands only that some seed has such an objection, and 18 of 192 do. `a_captain_that_starves_a_partition_is_deposed_but_not_twice_in_ten_seconds` fails without the rule.
+Checksums can't cancel, so only `false_parts_that_cancel_in_a_plain_sum_are_refused` in `chimera-types` covers the random weights.
 
 ## Fresh seeds
 

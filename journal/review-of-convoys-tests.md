@@ -69,4 +69,4 @@ Exceptions in the new promises:
 A second reading found the old count wrong, and the new test looser in just that case and still dependent on the order of the two terms.
 
 Further judges of the simulator had a reading of their own. `freed_without_verdict` is looser, since a merge undoes void blocks and their holds expire again. `check_signatures` excuses a lone signature on a vote that was judged in a list, for the sake of its own forgers.
-`check_row_before` is too loose: any 2a in the engine's queue skips it, where it should demand the least of those heights. That isn't mended.
+`check_row_before` is too loose: any 2a in the engine's queue skips it, where it should demand the least of those heights. Both are mended. A row must now reach the least of this 2a and the locks of later ballots, and a lone signature is excused only if a forger has really made it.

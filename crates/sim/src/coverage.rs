@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 
+/// The rarest paths come in about one run of 60, so fewer runs than this may miss one by chance.
+pub const RUNS_FOR_COVERAGE: u64 = 576;
+
 macro_rules! paths {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

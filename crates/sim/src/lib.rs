@@ -67,7 +67,7 @@ mod world;
 
 pub use changing::CHANGING_BIT;
 pub use convoying::CONVOY_BIT;
-pub use coverage::{Coverage, Path};
+pub use coverage::{Coverage, Path, RUNS_FOR_COVERAGE};
 pub use joining::JOINING_SEEDS;
 pub use leaving::LEAVING_BIT;
 pub use listing::LISTED_BIT;

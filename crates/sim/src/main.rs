@@ -2,15 +2,12 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use chimera_sim::{Path, run, survey};
+use chimera_sim::{Path, RUNS_FOR_COVERAGE, run, survey};
 use clap::Parser;
 use indicatif::ProgressBar;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Fewer runs than this may miss a rare path by chance.
-const RUNS_FOR_COVERAGE: u64 = 192;
 
 /// Simulates Chimera under faults, and checks its promises.
 #[derive(Parser)]

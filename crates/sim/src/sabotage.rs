@@ -149,7 +149,7 @@ impl World {
 
     /// What a saboteur that leads a joint ballot shows some peers in place of its block.
     pub fn rival_merge(&mut self, seat: Seat, original: &Proposal) -> Option<Message> {
-        let chance = if original.block.header.draft.is_merge() { 80 } else { 10 };
+        let chance = if original.block.header.draft.is_merge() { 80 } else { 25 };
         if !(self.plot.tricks.contains(&Trick::Merge) && original.ballot.sets.len() > 1 && self.dice.percent(chance)) {
             return None;
         }

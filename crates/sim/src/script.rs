@@ -26,7 +26,7 @@ impl World {
         self.trace_cast();
         self.heal()?;
         self.order_stock();
-        if self.timing.beat.is_some() && self.dice.percent(50) {
+        if self.timing.beat.is_some() && self.dice.percent(75) {
             self.outlast_a_flapping_anchor()?;
         }
         if self.timing.beat.is_some() && self.dice.percent(60) {

@@ -69,7 +69,7 @@ impl World {
     /// Copies of one batch, whose signatures alone are more work than a block may have.
     fn overloaded(&mut self, seat: Seat, original: &Proposal) -> Option<Proposal> {
         let is_batch = |entry: &&Entry| matches!(entry, Entry::Application(bytes) if Batch::open(&self.network, seat.partition, bytes).is_some());
-        let batch = original.block.entries.iter().find(is_batch).filter(|_| self.dice.percent(10))?;
+        let batch = original.block.entries.iter().find(is_batch).filter(|_| self.dice.percent(30))?;
         let (count, mut header) = ((BLOCK_WORK_MAX / SIGNATURE_WORK) as usize + 1, original.block.header.clone());
         let entries = vec![batch.clone(); count];
         header.draft.body = Rules::LATEST.body_digest(&vec![batch.hash(); count]);
