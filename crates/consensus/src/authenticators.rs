@@ -4,6 +4,9 @@
 //! up each recipient's MACs as it adds up the signatures. A right sum shows the recipient that all those voters did vote,
 //! so the polka is real and a 2a is safe. It doesn't show that the aggregate signature is good, which matters only when
 //! the polka must be shown to a new leader, and is checked then.
+//!
+//! The 2a votes on a base chain's urgent block have MACs too. Their sum spares a validator the check of that block's imports
+//! elsewhere. Its own replica decides nothing on it, since a verdict must rest on a decision that can be proved.
 
 use chimera_types::{Identity, Kind, Mac, MacKeys, Quorum, Statement};
 
@@ -16,15 +19,22 @@ use crate::pacemaker::Pacemaker;
 use crate::placement::Placement;
 use crate::safety::certs::Authenticated;
 use crate::safety::chain::Chain;
+use crate::safety::tree::Node;
 
 fn keys<'a>(cx: &Context, placement: &'a Placement) -> &'a [Option<MacKeys>] {
     let keys = |peer: Identity| MacKeys::new(cx.config.network.scheme(), &cx.config.secret, &peer);
     placement.mac_keys.get_or_init(|| placement.members().map(keys).collect())
 }
 
-/// This validator's MACs on a 1b, for the members of an aggregator's region in their order.
+/// Whether the votes on a statement have MACs.
+pub(crate) fn go_with(cx: &Context, chain: &Chain, statement: &Statement) -> bool {
+    let is_for_carriers = || chain.tree().get(&statement.block).is_some_and(Node::only_carriers_need_decision);
+    statement.kind == Kind::OneB || (statement.kind == Kind::TwoA && cx.is_base_chain() && is_for_carriers())
+}
+
+/// This validator's MACs on such a vote, for the members of an aggregator's region in their order.
 pub(crate) fn make(cx: &Context, aggregator: &Identity, statement: &Statement) -> Vec<Mac> {
-    let placement = cx.members.placement_of(&statement.ballot.sets).filter(|_| statement.kind == Kind::OneB);
+    let placement = cx.members.placement_of(&statement.ballot.sets);
     let Some((placement, rank)) = placement.and_then(|p| Some((p, p.region_of(aggregator)?))) else {
         return Vec::new();
     };
@@ -39,7 +49,7 @@ pub(crate) fn expected(cx: &Context, statement: &Statement) -> Option<usize> {
     Some(placement.regions[placement.region_of(&cx.me)?].members.len())
 }
 
-/// Sends a polka to each of `to` that this aggregator has MACs for, and leaves the others in `to`.
+/// Sends a quorum to each of `to` that this aggregator has MACs for, and leaves the others in `to`.
 pub(crate) fn send(cx: &Context, outbox: &mut Outbox, sums: &mut Aggregator, polka: &Quorum, to: &mut Vec<Identity>) {
     let Some(placement) = cx.members.placement_of(&polka.statement.ballot.sets) else { return };
     let Some((rank, macs)) = placement.region_of(&cx.me).zip(sums.macs(polka)) else { return };
@@ -50,7 +60,7 @@ pub(crate) fn send(cx: &Context, outbox: &mut Outbox, sums: &mut Aggregator, pol
     }
 }
 
-/// `None` if the polka must be verified after all.
+/// `None` if the quorum must be verified after all.
 pub(crate) fn check(
     cx: &Context,
     chain: &Chain,
@@ -58,7 +68,8 @@ pub(crate) fn check(
     polka: &Quorum,
     mac: Mac,
 ) -> Option<Authenticated> {
-    let statement = Some(&polka.statement).filter(|s| s.kind == Kind::OneB && suffice(cx, chain, pacemaker, s))?;
+    let statement = Some(&polka.statement).filter(|s| go_with(cx, chain, s) && suffice(cx, chain, pacemaker, s))?;
+    (statement.kind == Kind::OneB || !cx.serves_captain).then_some(())?;
     Authenticated::check(cx.sets(), keys(cx, cx.members.placement(&statement.ballot)), polka, &[mac])
 }
 

@@ -18,8 +18,10 @@ pub(crate) struct Context {
     pub mirrors: bool,
     /// `None` while none of the process's partitions is busy.
     pub busiest: Option<Busiest>,
-    /// That of the process's convoys.
-    pub beat: std::time::Duration,
+    /// At a shared partition: that of the process's convoys.
+    pub beat: Duration,
+    /// At a base chain: the process is some ledger's captain, and so orders what this one sends to shared partitions.
+    pub serves_captain: bool,
     /// A [`crate::Lookout`] keeps watch for this replica, so it may become dormant.
     pub has_lookout: bool,
     /// The blocks that the state has due wait for a shift of [upkeep](crate::upkeep).
@@ -44,13 +46,18 @@ impl Context {
             config,
             mirrors: false,
             busiest: None,
-            beat: Default::default(),
+            beat: Duration::ZERO,
+            serves_captain: false,
             has_lookout: false,
             defers_blocks: false,
             known_dark: Vec::new(),
             is_paused: false,
             convoys_until: Duration::ZERO,
         }
+    }
+
+    pub fn is_base_chain(&self) -> bool {
+        self.ledgers().len() == 1
     }
 
     pub fn has_convoys(&self) -> bool {

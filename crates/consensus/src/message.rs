@@ -17,9 +17,9 @@ use crate::{Manifest, Permit};
 pub enum Message {
     /// The 1a.
     Proposal(Arc<Proposal>),
-    /// With a 1b come the voter's MACs for the receiving aggregator's region.
+    /// With a 1b, and some 2a votes, come the voter's MACs for the receiving aggregator's region.
     Vote(Vote, Vec<Mac>),
-    /// A polka, and the sum of its signers' MACs for the receiver.
+    /// A polka or such a decision, and the sum of its signers' MACs for the receiver.
     AuthenticatedPolka {
         polka: Quorum,
         mac: Mac,

@@ -96,7 +96,14 @@ impl Openings {
     }
 
     /// Returns the signed opening, if this vote completes it. It is then on its way to the others.
-    pub fn on_vote(&mut self, cx: &Context, outbox: &mut Outbox, from: Identity, vote: &Vote) -> Option<Arc<Handover>> {
+    pub fn on_vote(
+        &mut self,
+        cx: &Context,
+        outbox: &mut Outbox,
+        silent: &[Identity],
+        from: Identity,
+        vote: &Vote,
+    ) -> Option<Arc<Handover>> {
         let ledger = vote.statement.ballot.sets.first()?.ledger;
         let opening = cx.sets().opening(ledger).filter(|own| own.decision.statement == vote.statement)?;
         let voters = cx.sets().committee(&[opening.set.id]).ok()?;
@@ -111,7 +118,7 @@ impl Openings {
         }
         shares.insert(seat, Some(vote.share));
         let signed = Arc::new(Handover { decision: add_up(cx, &voters, vote, shares)?, ..Handover::clone(opening) });
-        outbox.send(audience(cx, &signers_of(cx, opening)), Message::Handovers(vec![signed.clone()]));
+        outbox.send(audience(cx, &signers_of(cx, opening), silent), Message::Handovers(vec![signed.clone()]));
         self.shares.remove(&ledger);
         Some(signed)
     }
@@ -173,11 +180,13 @@ fn add_up(
     })
 }
 
-/// The validators of all members in this collector's region, and in those that have no collector.
-fn audience(cx: &Context, signers: &Placement) -> Vec<Identity> {
+/// The validators of all members in this collector's region, and in those that have no collector or a `silent` one.
+fn audience(cx: &Context, signers: &Placement, silent: &[Identity]) -> Vec<Identity> {
     let own = signers.region_of(&cx.me);
-    let is_served =
-        |region: &str| signers.regions.iter().position(|it| it.name == region).is_none_or(|rank| Some(rank) == own);
+    let is_served = |region: &str| {
+        let rank = signers.regions.iter().position(|it| it.name == region);
+        rank.is_none_or(|rank| Some(rank) == own || silent.contains(&signers.regions[rank].members[0]))
+    };
     let cards = cx.present_validators().filter(|card| card.identity != cx.me && is_served(&card.region));
     cards.map(|card| card.identity).collect()
 }

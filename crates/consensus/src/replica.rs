@@ -405,7 +405,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Like [`Replica::submit`], for an entry that every validator of its ledger has an equivalent of. It is offered
     /// until the application calls it stale.
     pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        submitting!(self).carry(entry)
+        submitting!(self).carry(entry, false)
+    }
+
+    /// Like that, but it doesn't wait its turn, since the others don't have their equivalents yet.
+    pub fn carry_at_once(&mut self, entry: Entry) -> Result<Hash, Refusal> {
+        submitting!(self).carry(entry, true)
     }
 
     /// Another validator's wording of a carried entry has been decided.

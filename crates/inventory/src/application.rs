@@ -6,7 +6,7 @@ use bytes::Bytes;
 use chimera_ops::Author;
 use chimera_types::{
     Admission, Application, Draft, Entry, Epoch, Execution, Hash, Header, Height, Identity, LedgerId, PartitionId,
-    Party, Rejection, SetId, Unproven, Views,
+    Party, Rejection, SetId, Unproven, ValidatorSet, Views,
 };
 
 use crate::executor::execute::Failure;
@@ -52,6 +52,10 @@ impl Application for Inventory {
     fn check_imports(&self, block: &Hash, ledger: LedgerId) -> Result<(), Unproven> {
         let imports = self.blocks.get(block).ok_or(Unproven::False)?.unchecked.iter();
         self.sources.check_block(self.network.scheme(), imports.filter(|import| import.set.id.ledger == ledger))
+    }
+
+    fn note_unproven_decision(&mut self, block: &Hash, set: &ValidatorSet) {
+        self.sources.decisions.note_unproven(self.network.domain(self.partition), set, *block);
     }
 
     /// A valid block can have an import whose proof is bad. Its header then counts that, and so differs from ours.

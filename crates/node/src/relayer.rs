@@ -40,12 +40,20 @@ pub struct Parcel(Content);
 
 #[derive(Debug, Clone)]
 enum Content {
-    Export(Box<Export>),
+    Export(Box<Export>, Turn),
     /// A base chain's sets.
     Handovers(LedgerId, Arc<Sets>),
     /// A shared partition's, with which this ledger's base chain checks imports.
     Keys(LedgerId, Arc<Sets>),
     Evidence(LedgerId, Accusation),
+}
+
+/// When a validator carries an export.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Turn {
+    /// It leads the source, which is a base chain. Only captains have the proof as soon.
+    First,
+    Usual,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,7 +73,7 @@ impl Parcel {
 
     pub(crate) fn slot(&self) -> Slot {
         match &self.0 {
-            Content::Export(export) => Slot::Export(export.ledger, export.from),
+            Content::Export(export, _) => Slot::Export(export.ledger, export.from),
             Content::Handovers(ledger, _) => Slot::Handovers(*ledger),
             Content::Keys(_, sets) => Slot::Keys(sets.partition()),
             Content::Evidence(_, accusation) => Slot::Evidence(accusation.evidence.offender),
@@ -75,7 +83,7 @@ impl Parcel {
     /// Whose business it is.
     fn ledger(&self) -> LedgerId {
         match &self.0 {
-            Content::Export(export) => export.ledger,
+            Content::Export(export, _) => export.ledger,
             Content::Handovers(ledger, _) | Content::Keys(ledger, _) | Content::Evidence(ledger, _) => *ledger,
         }
     }
@@ -154,13 +162,13 @@ impl Relayer {
     }
 
     pub fn accept(&mut self, parcel: Parcel) {
-        if let Content::Export(export) = &parcel.0
+        if let Content::Export(export, _) = &parcel.0
             && export.may_reveal()
         {
             self.sealing.insert(export.ledger, (Export::clone(export), None));
         }
         // A partition that has just opened wasn't there to be told of the last handover.
-        if let Content::Export(export) = &parcel.0
+        if let Content::Export(export, _) = &parcel.0
             && let Some(ledger) = only(export.sets().ledgers())
         {
             let handovers = Parcel(Content::Handovers(ledger, export.sets().clone()));
@@ -207,9 +215,9 @@ impl Relayer {
     fn defer_acknowledgments(&mut self, inventory: &Inventory, now: Duration) {
         for slot in std::mem::take(&mut self.fresh) {
             let earlier = self.deferred.remove(&slot);
-            if let Some(Parcel(Content::Export(export))) = self.waiting.get(&slot)
+            if let Some(Parcel(Content::Export(export, _))) = self.waiting.get(&slot)
                 && let Some(acknowledged) = inventory.acknowledges_only_pulls(export)
-                && let Some(Parcel(Content::Export(export))) = self.waiting.remove(&slot)
+                && let Some(Parcel(Content::Export(export, _))) = self.waiting.remove(&slot)
             {
                 let since = earlier.filter(|it| it.acknowledged == acknowledged).map_or(now, |it| it.since);
                 self.deferred.insert(slot, Deferred { export, acknowledged, since });
@@ -221,7 +229,7 @@ impl Relayer {
     fn end_deferrals(&mut self, delay: Duration, now: Duration) -> bool {
         let count = self.deferred.len();
         let due = self.deferred.extract_if(.., |_, deferred| now >= deferred.since + delay);
-        self.waiting.extend(due.map(|(slot, deferred)| (slot, Parcel(Content::Export(deferred.export)))));
+        self.waiting.extend(due.map(|(slot, deferred)| (slot, Parcel(Content::Export(deferred.export, Turn::Usual)))));
         self.deferred.len() < count
     }
 
@@ -270,9 +278,10 @@ impl Relayer {
             self.reveal(replica);
         }
         let mut parcels = self.announcements(replica.app().borrow(), replica.sets());
+        let turn = if replica.base_term().is_some() && replica.is_leader() { Turn::First } else { Turn::Usual };
         for &ledger in replica.sets().ledgers() {
             let exports = self.exports(replica, ledger, now).into_iter();
-            parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into())))));
+            parcels.extend(exports.map(|export| (export.to, Parcel(Content::Export(export.into(), turn)))));
         }
         parcels
     }
@@ -315,7 +324,9 @@ impl Relayer {
             if let Some(newest) =
                 carried.last().map(|newest| &newest.export).filter(|newest| inventory.disputes(newest))
             {
-                self.waiting.entry(*slot).or_insert_with(|| Parcel(Content::Export(newest.clone().into())));
+                self.waiting
+                    .entry(*slot)
+                    .or_insert_with(|| Parcel(Content::Export(newest.clone().into(), Turn::Usual)));
                 carried.clear();
             }
         }
@@ -397,19 +408,20 @@ impl Relayer {
                 }
                 !sets.has_reached(next)
             }
-            Content::Export(export)
+            Content::Export(export, _)
                 if is_upkeep(replica.app().borrow(), export)
                     && self.must_wait(replica, export.ledger, export.time_ms()) =>
             {
                 false
             }
-            Content::Export(export) => {
+            Content::Export(export, turn) => {
                 // Units wait for the handover to the set that has sent them.
                 let inventory: &Inventory = replica.app().borrow();
                 if inventory.lags_behind(export) && brings_units(inventory, export) {
                     replica.hasten();
                 }
-                import(replica, export, self.carried.entry(parcel.slot()).or_default())
+                let at_once = *turn == Turn::First && !replica.has_captain_of(export.ledger);
+                import(replica, (export, at_once), self.carried.entry(parcel.slot()).or_default())
             }
         }
     }
@@ -435,7 +447,7 @@ fn brings_units(inventory: &Inventory, export: &Export) -> bool {
 }
 
 /// Returns whether the replica has all that the export holds for it.
-fn import<A, D>(replica: &mut Replica<A, D>, export: &Export, carried: &mut Vec<Carried>) -> bool
+fn import<A, D>(replica: &mut Replica<A, D>, (export, at_once): (&Export, bool), carried: &mut Vec<Carried>) -> bool
 where
     A: Application + Borrow<Inventory>,
     D: Disk,
@@ -453,7 +465,7 @@ where
     let (mut entries, mut bytes, lags) = (Vec::new(), 0, inventory.lags_behind(export));
     for entry in inventory.imports(export) {
         let size = entry.size();
-        match replica.carry(entry) {
+        match if at_once { replica.carry_at_once(entry) } else { replica.carry(entry) } {
             Ok(hash) => {
                 entries.push(hash);
                 bytes += size;

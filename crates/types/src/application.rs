@@ -106,6 +106,8 @@ pub struct Concerns {
     pub prunes: bool,
     /// It sends another partition what a booking waits for. A validator can carry that only once it has the decision.
     pub is_urgent: bool,
+    /// It opens a side, which each validator begins only once it has the decision.
+    pub opens_side: bool,
     /// It changes who may follow, which a validator heeds only once it has the decision.
     pub changes_keys: bool,
     /// Some voters may lack the keys for [`Application::check_imports`].
@@ -189,6 +191,10 @@ pub trait Application {
     fn check_imports(&self, _block: &Hash, _ledger: LedgerId) -> Result<(), Unproven> {
         Ok(())
     }
+
+    /// This validator knows that a quorum of its set has cast a 2a on an executed block, though it has no proof of that. It
+    /// may spare the process's other replicas the check of an import, and must change no state.
+    fn note_unproven_decision(&mut self, _block: &Hash, _set: &ValidatorSet) {}
 
     /// Like [`Application::execute`], for a caller that has the [`Entry::hash`] of each entry already.
     fn execute_hashed(&mut self, draft: &Draft, entries: &[Entry], _hashes: &[Hash]) -> Result<Execution, String> {

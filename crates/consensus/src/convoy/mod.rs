@@ -188,7 +188,7 @@ impl Convoys {
     pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Now) {
         let id = replica.sets().partition();
         if let Some((ledger, term)) = replica.base_term() {
-            replica.keep_beat(self.beat(now));
+            replica.serve_captain(self.is_captain());
             return self.set_base_term(ledger, term, now);
         }
         let Some((anchor, are_sets_new)) = replica.anchor_set() else { return };
@@ -213,9 +213,9 @@ impl Convoys {
         self.reigns.on_base_chain(ledger, term, now.monotonic, &mut self.errands);
     }
 
-    /// For [`Replica::keep_beat`] of such a base chain.
-    pub fn beat(&self, now: Now) -> Duration {
-        self.captain.beat_length(&self.own, now)
+    /// For [`Replica::serve_captain`] of such a base chain.
+    pub fn is_captain(&self) -> bool {
+        self.reigns.anchorages.values().any(|anchorage| anchorage.captain() == self.own.me)
     }
 
     /// The process no longer runs a partition.

@@ -33,6 +33,10 @@ pub enum Command {
     Admission,
     /// Own business that can wait.
     News(LedgerId, u64),
+    /// It brings what a ledger [lacks](Tape::lacks_imports).
+    Import(LedgerId),
+    /// An account's, on the first ledger. Its block is urgent.
+    Pull(u64),
 }
 
 impl Command {
@@ -68,7 +72,11 @@ pub struct Tape {
     pub admits_all: bool,
     /// Until it has executed a [`Command::Admission`], it knows no account.
     pub awaits_admission: bool,
-    /// Even then, one side has heard of the first.
+    /// The ledgers whose transfers are on their way, as bits.
+    pub lacks_imports: u8,
+    /// The last block that it was told of as decided, with no proof.
+    pub unproven: Hash,
+    /// While it awaits admission, one side has heard of the first.
     pub has_pulled: bool,
     /// With this, followers are sent extracts. It is the length of those of blocks that have a [`Command::Own`].
     pub extract_bytes: Option<usize>,
@@ -97,6 +105,8 @@ impl Default for Tape {
             due_ms: None,
             admits_all: false,
             awaits_admission: false,
+            lacks_imports: 0,
+            unproven: Hash::ZERO,
             has_pulled: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
@@ -122,9 +132,12 @@ impl Application for Tape {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
             Command::Bundle(_) if self.awaits_admission => return Err(Rejection::UnknownAuthor),
             Command::Admission => (Some(0), Party::Operator(0), 1),
+            Command::Import(ledger) if self.lacks_imports & 1 << ledger == 0 => return Err(Rejection::Stale),
+            Command::Import(ledger) => (Some(ledger), Party::Operator(ledger), 1),
             Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) | Command::Urgent(_) => {
                 (None, Party::account("account"), 1)
             }
+            Command::Pull(_) => (Some(0), Party::account("account"), 1),
             Command::Rivals(_, work) => (None, Party::account("rival"), work),
             Command::FalseImport => return Err(Rejection::Invalid),
             Command::Recovery(_) => return Err(Rejection::Stale),
@@ -133,7 +146,7 @@ impl Application for Tape {
         };
         Ok(Admission {
             owner,
-            author: Some(author),
+            author: Some(author).filter(|_| !matches!(Command::of(entry), Some(Command::Import(_)))),
             work,
             essential: owner.is_some(),
             can_wait: matches!(Command::of(entry), Some(Command::News(..))),
@@ -158,13 +171,15 @@ impl Application for Tape {
         self.spent_ms += if joint { self.slowness_ms } else { 0 };
         for command in entries.iter().filter_map(Command::of) {
             self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };
+            self.lacks_imports &= if let Command::Import(ledger) = command { !(1 << ledger) } else { u8::MAX };
         }
         let concerns = Concerns {
             cites_partners: false,
             changes_keys: false,
+            opens_side: false,
             is_recovery: has(|command| matches!(command, Command::Recovery(_))),
             prunes: has(|command| matches!(command, Command::Pruning)),
-            is_urgent: has(|command| matches!(command, Command::Urgent(_))),
+            is_urgent: has(|command| matches!(command, Command::Urgent(_) | Command::Pull(_))),
         };
         let outcome_count = (self.flaw == Some(Flaw::InResults) || self.differs_at == Some(draft.height)).into();
         let results = Results { outcomes: draft.body, outcome_count, channels: Hash::ZERO, handovers };
@@ -197,8 +212,13 @@ impl Application for Tape {
         if ledger == 0 && self.false_imports.contains(block) { Err(Unproven::False) } else { Ok(()) }
     }
 
-    fn transfers_after(&self, _: &[Entry], _: LedgerId, _: PartitionId) -> u64 {
-        if self.awaits_admission { 0 } else { u64::MAX }
+    fn note_unproven_decision(&mut self, block: &Hash, _: &ValidatorSet) {
+        self.unproven = *block;
+    }
+
+    fn transfers_after(&self, next: &[Entry], ledger: LedgerId, _: PartitionId) -> u64 {
+        let lacks = self.lacks_imports & 1 << ledger != 0 && !next.contains(&Command::Import(ledger).entry());
+        if self.awaits_admission || lacks { 0 } else { u64::MAX }
     }
     fn discard(&mut self, _: &Hash) {}
     fn decide(&mut self, _: LedgerId, _: &Hash) {}

@@ -2,20 +2,26 @@
 //!
 //! The sender names the transfers, and the leader orders the entry right after their import, usually in the same block.
 //! No block or vote knows of it, and a complaint ends the wait. An entry that goes too early is only put off.
+//!
+//! A bundle's imports come from several ledgers, one after another. A captain lets the first wait for the last, since each
+//! would otherwise cost a block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chimera_types::{Application, Entry, Hash, Transit};
 
+use super::queue::Queued;
 use super::tracked::{Role, Tracked};
 use super::{Mempool, Submitter, Surroundings};
 use crate::Message;
-use crate::durations::IMPORT_AWAITED_FOR;
+use crate::durations::{CARRY_DELAY, IMPORT_AWAITED_FOR};
 
 /// Each turn of a submitter passes over its waiting entries, so none waits behind more than this many.
 const AHEAD_MAX: usize = 256;
 const TRANSITS_MAX: usize = 64;
+/// With more imports or channels than this, a block is worth its cost, and looking at them all isn't.
+const GATHERED_MAX: usize = 8;
 
 /// Whether an executed block has imported a transfer.
 pub(crate) fn has_come(app: &dyn Application, transit: &Transit) -> bool {
@@ -54,6 +60,28 @@ impl Mempool {
         let may_wait = awaited.len() <= TRANSITS_MAX && self.queue.usage_of(&submitter).count < AHEAD_MAX;
         awaited.retain(|own| may_wait && !has_come(around.app, own));
         awaited
+    }
+
+    /// Until when the queue calls for no block, if all that is ready are imports for entries which await others too.
+    pub fn gathers_until(&self, app: &dyn Application, now: Duration) -> Option<Duration> {
+        self.queue.awaited().next()?;
+        let until = self.queue.ready().next()?.born_at + CARRY_DELAY;
+        let is_carried = |(nth, queued): (usize, &Queued)| nth < GATHERED_MAX && queued.admission.author.is_none();
+        (now < until && self.queue.ready().enumerate().all(is_carried)).then_some(())?;
+        let channels = BTreeSet::from_iter(self.queue.awaited().flatten().map(|it| (it.ledger, it.from)));
+        let counts = |next: &[Entry]| {
+            BTreeMap::from_iter(
+                channels.iter().map(|&(ledger, from)| ((ledger, from), app.transfers_after(next, ledger, from))),
+            )
+        };
+        let before = (channels.len() <= GATHERED_MAX).then(|| counts(&[]))?;
+        let mut after = before.clone();
+        for import in self.queue.ready() {
+            let brought = Some(counts(std::slice::from_ref(&import.entry))).filter(|brought| *brought != before)?;
+            after.iter_mut().for_each(|(channel, count)| *count = brought[channel].max(*count));
+        }
+        let has_come = |transit: &Transit| after[&(transit.ledger, transit.from)] >= transit.count;
+        (!self.queue.awaited().any(|awaited| awaited.iter().all(has_come))).then_some(until)
     }
 
     /// Ends the waits that the `next` entries end, or that have lasted too long. Returns whether there were any.

@@ -221,18 +221,19 @@ pub(crate) struct Mempool {
 /// Taking entries in.
 impl Mempool {
     pub fn submit(&mut self, around: &mut Surroundings, entry: Entry, awaited: Vec<Transit>) -> Result<Hash, Refusal> {
-        self.track_own(around, entry, Role::Own, awaited)
+        self.track_own(around, entry, (Role::Own, true), awaited)
     }
 
-    pub fn carry(&mut self, around: &mut Surroundings, entry: Entry) -> Result<Hash, Refusal> {
-        self.track_own(around, entry, Role::Carried, Vec::new())
+    pub fn carry(&mut self, around: &mut Surroundings, entry: Entry, at_once: bool) -> Result<Hash, Refusal> {
+        let at_once = at_once || around.carries_first();
+        self.track_own(around, entry, (Role::Carried, at_once), Vec::new())
     }
 
     fn track_own(
         &mut self,
         around: &mut Surroundings,
         entry: Entry,
-        role: Role,
+        (role, at_once): (Role, bool),
         awaited: Vec<Transit>,
     ) -> Result<Hash, Refusal> {
         let (hash, now) = (entry.hash(), around.cx.now.monotonic);
@@ -242,7 +243,7 @@ impl Mempool {
             return Err(Refusal::Overloaded);
         } else {
             // What waits for its turn is usually stale by then, and is never verified.
-            let waits = role == Role::Carried && !around.carries_first() && entry.size() <= BLOCK_BYTES_MAX;
+            let waits = !at_once && entry.size() <= BLOCK_BYTES_MAX;
             let admission = match if waits { Err(Rejection::Early) } else { around.screen(&entry) } {
                 Err(Rejection::Early) => None,
                 verdict => Some(verdict.map_err(Refusal::Rejected)?),
@@ -258,7 +259,7 @@ impl Mempool {
             }
             self.track(item);
         }
-        if role == Role::Own || around.carries_first() {
+        if at_once {
             self.offer(around, &hash);
         }
         Ok(hash)
@@ -516,6 +517,11 @@ impl Mempool {
 
     pub fn has_work_for(&self, cx: &Context, ballot: &Ballot, essential_only: bool) -> bool {
         self.queue.has_work_for(ballot, essential_only, cx.now.monotonic)
+    }
+
+    /// Whether a leader has any entry but accounts' pulls and what validators carry.
+    pub fn has_awaited_entry(&self) -> bool {
+        self.queue.has_awaited_entry()
     }
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.

@@ -278,6 +278,23 @@ impl Queue {
             .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, essential_only).is_some())
     }
 
+    pub fn has_awaited_entry(&self) -> bool {
+        self.flows.iter().any(|(id, flow)| {
+            let is_operators = id.account().is_none() && !matches!(id, Flow::Unsigned(_));
+            is_operators || flow.lanes.keys().any(|(_, owner, _)| owner.is_none())
+        })
+    }
+
+    /// What each waiting entry awaits.
+    pub fn awaited(&self) -> impl Iterator<Item = &[Transit]> + Clone {
+        self.awaiting.iter().map(|arrival| &self.entries[arrival].awaited[..])
+    }
+
+    /// The entries that await nothing, in order of arrival.
+    pub fn ready(&self) -> impl Iterator<Item = &Queued> + Clone {
+        self.entries.values().filter(|queued| queued.awaited.is_empty())
+    }
+
     /// Takes out the entries for the next block. It ends at the first that doesn't fit, which then leads the next one.
     pub fn pick(&mut self, ballot: &Ballot, essential_only: bool, aim: Aim, now: Duration) -> Picked {
         self.pick_more(Picked::default(), ballot, essential_only, aim, now)

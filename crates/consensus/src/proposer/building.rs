@@ -107,7 +107,8 @@ impl Lead {
         let pause = self.pauses_until(cx).filter(|_| has_entries);
         let work = (has_entries && pause.is_none()) || is_owed(facts, ballot, tip, frugal);
         let expiry = expiry_at(facts, app, ballot).filter(|_| !frugal);
-        self.block_due(cx, facts.detector, work, expiry.into_iter().chain(pause).min())
+        let is_awaited = !has_entries || mempool.has_awaited_entry() || is_padding(facts, ballot, tip.height());
+        self.block_due(cx, facts.detector, (work, is_awaited), expiry.into_iter().chain(pause).min())
     }
 
     /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that
@@ -131,9 +132,9 @@ impl Lead {
     /// whole block. Solo blocks are few, and their decisions go to every ledger at once.
     pub fn promises_more(&self, facts: Facts, ballot: &Ballot, Block { header, entries }: &Block) -> bool {
         let gated = header.draft.is_merge() || !header.results.handovers.is_empty();
-        // An urgent block's decision is verified anyway, so the promise would only let the standbys rest.
+        // The promise saves a base chain's few voters little. A shared partition verifies an urgent block's decision anyway.
         let is_urgent = facts.chain.tree().get(&header.hash()).is_some_and(|node| node.concerns.is_urgent);
-        let lull_max = if is_urgent { TAIL_DELAY / 4 } else { TAIL_DELAY };
+        let lull_max = if is_urgent || facts.cx.is_base_chain() { TAIL_DELAY / 4 } else { TAIL_DELAY };
         let expects_work = !entries.is_empty()
             && self.pauses_until(facts.cx).is_none()
             && (self.usual_lull < lull_max || self.is_bulky(facts.cx));
@@ -162,6 +163,8 @@ impl Lead {
         let pause = if is_crowded { cx.now.monotonic.saturating_sub(self.built_at) } else { Duration::ZERO };
         let (is_frugal, aim) = (self.is_frugal(facts, ballot), Aim::new(self.window.block_bytes(), pause));
         let (is_bare, settles_up_to) = (content == Content::Nothing, Height::MAX);
+        // No merge can void a base chain's block, so no unit waits for its verdict.
+        let may_settle_early = may_settle_early && !cx.is_base_chain();
         let plan =
             Plan { is_bare, needs_entries: false, is_frugal, aim, wants_verdict, settles_up_to, may_settle_early };
         let (built, settles_early) =

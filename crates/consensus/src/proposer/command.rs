@@ -65,8 +65,12 @@ impl Command {
         };
         let awaits_merge = tip.draft().is_merge() && !tip.committed;
         (tip.height() < height_limit(facts, &ballot) && is_under(tip, &ballot) && !awaits_merge).then_some(())?;
-        let has_work = is_left_open || mempool.has_work_for(cx, &ballot, false) || is_owed(facts, &ballot, tip, false);
-        if has_work { Some(now) } else { expiry_at(facts, app, &ballot) }
+        if is_left_open || is_owed(facts, &ballot, tip, false) {
+            return Some(now);
+        }
+        let for_entries =
+            mempool.has_work_for(cx, &ballot, false).then(|| mempool.gathers_until(app, now).unwrap_or(now));
+        for_entries.into_iter().chain(expiry_at(facts, app, &ballot)).min()
     }
 
     /// Executes an empty block that goes ahead of the next, if a validator waits for the chain to grow beyond both.

@@ -10,7 +10,7 @@ use chimera_types::Height;
 
 use crate::Timing;
 use crate::durations::{
-    BASELINE_MAX, BASELINE_WINDOW, GIVING_WAY_MAX, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED,
+    BASELINE_MAX, BASELINE_WINDOW, BEAT_MAX, GIVING_WAY_MAX, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED,
 };
 
 const POLKAS_PER_MEASURE: usize = 4;
@@ -28,6 +28,9 @@ const SHARED_GIVING_WAY_TIMES_MAX: f64 = 2.5;
 /// which no pause saves.
 const SHARED_PAUSE_TENTHS_MIN: usize = 4;
 const SENT_MAX: usize = 128;
+const POLKAS_PER_AVERAGE: u32 = 8;
+/// A base chain's beat grows by this many times its polkas' usual lateness.
+const BEAT_PER_LATENESS: u32 = 2;
 
 /// The busiest partition of this process, as its driver sees it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -48,6 +51,9 @@ pub(super) struct Tempo {
     measured_at: Duration,
     /// The least excess of the last window and of this one, and when this one began.
     baselines: ([Option<Duration>; 2], Duration),
+    /// How long a polka takes at best, and a moving average of how much longer.
+    best: Duration,
+    usual_lateness: Duration,
 }
 
 impl Tempo {
@@ -58,6 +64,7 @@ impl Tempo {
     pub fn on_proposal(&mut self, height: Height, bytes: usize, now: Duration) {
         if now >= self.measured_at + QUEUE_LIFETIME {
             self.excesses.clear();
+            self.usual_lateness = Duration::ZERO;
         }
         let per_byte = if self.on_one_host { TIME_PER_BYTE } else { RELAYED_TIME_PER_BYTE };
         self.sent.drain(..self.sent.len().saturating_sub(SENT_MAX));
@@ -82,7 +89,18 @@ impl Tempo {
         }
         if for_size.is_zero() {
             self.baselines.0[1] = Some(self.baselines.0[1].map_or(excess, |least| least.min(excess)));
+            let least = self.baselines.0.into_iter().flatten().fold(excess, Duration::min);
+            // One lost packet counts only so much.
+            let late = (excess - least).min(BEAT_MAX / 4);
+            self.best = round_trip + least;
+            self.usual_lateness = (self.usual_lateness * (POLKAS_PER_AVERAGE - 1) + late) / POLKAS_PER_AVERAGE;
         }
+    }
+
+    /// A base chain's own beat, which no partner can slow. It is a round of votes for pulls, whose bookings take four anyway,
+    /// and less while a client waits for the block itself.
+    pub fn own_beat(&self, is_awaited: bool) -> Duration {
+        self.best.min(BEAT_MAX / 2) / if is_awaited { 3 } else { 1 } + BEAT_PER_LATENESS * self.usual_lateness
     }
 
     /// The least of the last polkas by this measure, beyond a baseline. That is bounded, so that no lasting overload becomes it.
@@ -121,8 +139,7 @@ impl Tempo {
     }
 }
 
-/// A chain with few blocks has too few polkas to measure the queue that all of a process's chains make, so it keeps the beat
-/// of the convoys. Most of a full block's cost is its bookings', which no pause saves.
+/// Most of a full block's cost is its bookings', which no pause saves.
 pub(super) fn part_of_beat(bytes: usize, beat: Duration) -> Duration {
     beat.mul_f64(FULL_BLOCK_BYTES.saturating_sub(bytes) as f64 / FULL_BLOCK_BYTES as f64)
 }

@@ -27,7 +27,7 @@ pub(super) struct Dormancy {
     lost: BTreeSet<Identity>,
     is_to_sound: bool,
     stirred_at: Duration,
-    silent: Vec<Identity>,
+    pub silent: Vec<Identity>,
     /// What the lookout was last told.
     sets: Vec<SetId>,
     digest: u64,

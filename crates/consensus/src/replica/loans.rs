@@ -98,9 +98,19 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.members.everyone().members()
     }
 
-    /// Tells it the beat of its process's convoys. A leader's small blocks follow each other no sooner.
-    pub fn keep_beat(&mut self, beat: Duration) {
+    /// Tells a shared partition the beat of its process's convoys. A leader's small blocks follow each other no sooner.
+    pub(crate) fn keep_beat(&mut self, beat: Duration) {
         self.cx.beat = beat;
+    }
+
+    /// Tells a base chain whether its process is a captain, which needs proofs of the urgent blocks at once.
+    pub fn serve_captain(&mut self, is_captain: bool) {
+        self.cx.serves_captain = is_captain;
+    }
+
+    /// Whether the blocks come from a captain that is one of this ledger's validators, and so carries its entries itself.
+    pub fn has_captain_of(&self, ledger: LedgerId) -> bool {
+        self.is_lent() && self.cx.sets().latest(ledger).weight_of(&self.pacemaker.leader(&self.cx, ledger)) > 0
     }
 
     /// Whether it orders too much for convoys.

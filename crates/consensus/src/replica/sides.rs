@@ -62,7 +62,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn on_opening_vote(&mut self, from: Identity, vote: &Vote) {
-        if let Some(signed) = self.openings.on_vote(&self.cx, &mut self.outbox, from, vote) {
+        if let Some(signed) = self.openings.on_vote(&self.cx, &mut self.outbox, &self.dormancy.silent, from, vote) {
             let me = self.cx.me;
             deciding!(self).take_handover(me, &signed);
         }

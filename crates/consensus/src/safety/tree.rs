@@ -79,6 +79,13 @@ impl Node {
         self.followed && !self.concerns.is_urgent
     }
 
+    /// Whether only those who carry what a base chain's block sends need a proof of its decision before the next proposals
+    /// bring one. The others need only know of it, to vote on the imports.
+    pub fn only_carriers_need_decision(&self) -> bool {
+        let Concerns { is_urgent, opens_side, changes_keys, .. } = self.concerns;
+        self.followed && is_urgent && !(opens_side || changes_keys)
+    }
+
     /// Where the log has this block and its decisions.
     pub fn positions(&self) -> impl Iterator<Item = Position> {
         std::iter::once(self.position).chain(self.decisions.iter().map(|decision| decision.position))

@@ -74,10 +74,13 @@ impl<D: Disk> Counting<'_, D> {
     fn pass_on(&mut self, sum: &Authenticated) {
         let statement = &sum.quorum().statement;
         deciding!(self).announce(sum.quorum(), &statement.ballot.ledgers().collect::<Vec<_>>());
-        if statement.kind == Kind::OneB {
+        let has_macs = authenticators::go_with(self.cx, self.chain, statement);
+        if has_macs {
             self.believe(sum);
         }
-        let needs_decisions = self.proposer.leads(&statement.ballot) || self.reader.is_recent(self.cx);
+        let needs_decisions = self.proposer.leads(&statement.ballot)
+            || self.reader.is_recent(self.cx)
+            || (has_macs && self.cx.serves_captain);
         gathering!(self).plan_audit(statement, needs_decisions);
     }
 
@@ -108,8 +111,15 @@ impl<D: Disk> Counting<'_, D> {
         }
     }
 
-    pub fn believe(&mut self, polka: &Authenticated) {
-        learner!(self).believe(polka);
-        voting!(self).lock_on(&polka.quorum().statement, Record::Authenticated(polka.quorum().clone()));
+    pub fn believe(&mut self, quorum: &Authenticated) {
+        let statement = &quorum.quorum().statement;
+        if statement.kind == Kind::OneB {
+            learner!(self).believe(quorum);
+            voting!(self).lock_on(statement, Record::Authenticated(quorum.quorum().clone()));
+        } else if let (Kind::TwoA, &[id]) = (statement.kind, &statement.ballot.sets[..])
+            && let Some(set) = self.cx.sets().get(id)
+        {
+            self.app.note_unproven_decision(&statement.block, &set);
+        }
     }
 }

@@ -63,7 +63,7 @@ impl Gathering<'_> {
             return Sum::Short;
         }
         // A validator holds a bad sum against its sender.
-        let may_skip_audit = |node: &Node| statement.kind == Kind::OneB || node.decision_can_wait();
+        let may_skip_audit = |node: &Node| authenticators::go_with(cx, chain, statement) || node.decision_can_wait();
         if authenticators::suffice(cx, chain, pacemaker, statement)
             && chain.tree().get(&statement.block).is_some_and(may_skip_audit)
             && let Some(sum) = self.aggregator.pass_on(statement, cx.sets())
@@ -172,9 +172,10 @@ impl Gathering<'_> {
                 to.retain(|member| !is_polka || !route.puts_on_standby(placement, member));
             }
         }
-        if is_polka {
+        if authenticators::go_with(cx, chain, statement) {
             authenticators::send(cx, self.outbox, self.aggregator, quorum, &mut to);
-        } else {
+        }
+        if !is_polka {
             to.extend(followers.subscribers(false));
             if let Some(polka) = node.and_then(|node| node.joint_polka.as_ref()).filter(|_| partial) {
                 self.outbox.send(followers.subscribers(false), Message::Quorum(polka.clone()));

@@ -32,8 +32,8 @@ impl<D: Disk> Submitting<'_, D> {
         self.with_mempool(|mempool, around| mempool.submit(around, entry, awaited))
     }
 
-    pub fn carry(&mut self, entry: Entry) -> Result<Hash, Refusal> {
-        self.with_mempool(|mempool, around| mempool.carry(around, entry))
+    pub fn carry(&mut self, entry: Entry, at_once: bool) -> Result<Hash, Refusal> {
+        self.with_mempool(|mempool, around| mempool.carry(around, entry, at_once))
     }
 
     /// One of the next leaders keeps an entry too. Any validator passes a follower's on, since only that follower may have

@@ -193,8 +193,10 @@ impl<D: Disk> Voting<'_, D> {
         }
         aggregators.sort_unstable();
         aggregators.dedup();
+        let has_macs = authenticators::go_with(self.cx, self.chain, &vote.statement);
         for aggregator in aggregators {
-            let message = Message::Vote(vote.clone(), authenticators::make(self.cx, &aggregator, &vote.statement));
+            let macs = has_macs.then(|| authenticators::make(self.cx, &aggregator, &vote.statement));
+            let message = Message::Vote(vote.clone(), macs.unwrap_or_default());
             self.outbox.emit(Output::Send { to: vec![aggregator], message, durable: true });
         }
     }

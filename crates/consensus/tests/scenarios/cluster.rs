@@ -102,6 +102,14 @@ impl Cluster {
         Cluster::of(PartitionId::listed(A.into()), a, 0..1, BTreeMap::new())
     }
 
+    /// The same, with a genesis that knows the round trips.
+    pub fn placed_base_chain(a: impl IntoIterator<Item = usize>) -> Cluster {
+        let regions = || (0..3).map(|region| format!("r{region}"));
+        let trips = regions().map(|to| (to, 2 * DELAY.as_millis() as u32));
+        let trips = regions().map(|from| (from, trips.clone().collect()));
+        Cluster::of(PartitionId::listed(A.into()), a, 0..1, trips.collect())
+    }
+
     /// A partition that no genesis lists, where no side has begun yet.
     pub fn unopened(a: impl IntoIterator<Item = usize>, b: impl IntoIterator<Item = usize>) -> Cluster {
         Cluster::of(PartitionId::opened(&[A, B], 0).unwrap(), a, b, BTreeMap::new())

@@ -1,6 +1,7 @@
 //! One story for each part of the protocol. Times are on the virtual clock.
 
 mod archives;
+mod base_chains;
 mod catching_up;
 mod cluster;
 mod convoys;

@@ -75,6 +75,20 @@ fn a_first_bundle_needs_no_timeout_and_no_rejoining() {
 }
 
 #[test]
+fn a_region_whose_collector_is_dead_is_shown_the_opening_unasked() {
+    // Validator 1 is the only one of its ledger in the region of 4 and 7.
+    let mut cluster = Cluster::unopened(0..4, 4..8);
+    cluster.losing = Some(|_, _| true);
+    begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
+    cluster.run(10);
+    cluster.kill(1);
+    cluster.run(100);
+    cluster.losing = Some(|_, message| !matches!(message, Message::OpeningVote(_) | Message::Handovers(_)));
+    cluster.run(400);
+    assert!((4..8).all(|index| cluster.replica(index).sets().has_begun(A)));
+}
+
+#[test]
 fn a_side_works_and_replaces_its_validators_before_its_partner_opens() {
     let mut cluster = Cluster::unopened(0..4, 4..8);
     (4..8).for_each(|index| cluster.kill(index));

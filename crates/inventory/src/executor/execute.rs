@@ -531,8 +531,8 @@ impl Inventory {
 
         let cites_partners = unchecked.iter().any(Unchecked::cites_partners);
         let (is_urgent, changes_keys) = (self.is_urgent(&place), self.changes_keys(&place));
-        let concerns =
-            Concerns { prunes: self.has_pruned(&place), is_urgent, changes_keys, cites_partners, ..concerns };
+        let (prunes, opens_side) = (self.has_pruned(&place), self.opens_side(&place));
+        let concerns = Concerns { prunes, is_urgent, opens_side, changes_keys, cites_partners, ..concerns };
         self.note_block(&place, draft, block);
         let frozen = making.as_ref().filter(|_| freezes).map(|making| self.freeze(draft.height, making.root()));
         let tree = self.history.recent.feeds_gateway().then_some(tree);

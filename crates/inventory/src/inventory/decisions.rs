@@ -1,4 +1,4 @@
-//! The decisions that a validator's replicas have lately verified. An import that names one of them needs no second pairing.
+//! The decisions that a validator's replicas have lately learned. An import that names one of them needs no further pairing.
 //!
 //! A decision counts only for the ledger, the domain and the very set that signed it, so it says no more than a true proof would.
 //! A set's number is not enough: retired keys can give a replica that lags another set under that number. The table is only a
@@ -51,7 +51,15 @@ impl Decisions {
         };
         let decided = of_block(sets.network().domain(sets.partition()), &set, block);
         let digests = proof.quorums.iter().filter(decides).flat_map(|quorum| [decided, of_quorum(decided, quorum)]);
-        let digests = Vec::from_iter(digests);
+        self.add(&Vec::from_iter(digests));
+    }
+
+    /// A quorum of the set has cast a 2a on the block. That will do for a voter, but a leader still needs a proof.
+    pub(crate) fn note_unproven(&self, domain: Hash, set: &ValidatorSet, block: Hash) {
+        self.add(&[of_block(domain, set, block)]);
+    }
+
+    fn add(&self, digests: &[Hash]) {
         let [newer, older] = &mut *self.generations();
         if newer.len() >= GENERATION_MAX {
             *older = std::mem::take(newer);

@@ -119,6 +119,11 @@ impl Inventory {
         sides.any(|side| side.state.summary.v2.pulls.urgent_sends != side.start().summary.v2.pulls.urgent_sends)
     }
 
+    pub(crate) fn opens_side(&self, place: &Place) -> bool {
+        let mut sides = place.parts.iter().map(|part| &self.sides[part.slot]);
+        sides.any(|side| side.state.summary.openings.sides.size() != side.start().summary.openings.sides.size())
+    }
+
     pub(crate) fn changes_keys(&self, place: &Place) -> bool {
         let mut sides = place.parts.iter().map(|part| &self.sides[part.slot]);
         sides.any(|side| !Arc::ptr_eq(&side.state.summary.authority, &side.start().summary.authority))

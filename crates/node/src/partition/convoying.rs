@@ -1,5 +1,6 @@
 //! What the convoy engine's driver needs of a partition.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -19,7 +20,7 @@ impl<H: Hook> Partition<H> {
         if let Some(convoys) = &mut tools.convoys {
             convoys.attend(replica, self.now());
         } else if let Some((ledger, term)) = replica.base_term() {
-            replica.keep_beat(*self.launcher.harbor.beat.lock());
+            replica.serve_captain(self.launcher.harbor.is_captain.load(Relaxed));
             self.launcher.harbor.post_term(ledger, term, &self.launcher.porch);
             self.launcher.harbor.take_conduct(self.id).into_iter().for_each(|it| replica.on_conduct(it, self.now()));
         } else {

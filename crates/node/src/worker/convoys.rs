@@ -3,6 +3,7 @@
 //! A signal is a frame of that worker's trunk which begins with [`MARK`] in place of a partition's tag.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -33,13 +34,13 @@ pub(crate) struct Harbor {
     terms: Mutex<BTreeMap<LedgerId, u32>>,
     /// What each base chain has yet to be told of its leader.
     conduct: Mutex<BTreeMap<PartitionId, BTreeSet<Conduct>>>,
-    /// The engine's, which base chains keep too.
-    pub beat: Mutex<Duration>,
+    pub is_captain: AtomicBool,
 }
 
 impl Harbor {
     pub fn new() -> Harbor {
-        Harbor { started: Instant::now(), terms: Mutex::default(), conduct: Mutex::default(), beat: Mutex::default() }
+        let (terms, conduct, is_captain) = Default::default();
+        Harbor { started: Instant::now(), terms, conduct, is_captain }
     }
 
     pub fn take_conduct(&self, chain: PartitionId) -> BTreeSet<Conduct> {
@@ -148,7 +149,7 @@ impl<H: Hook> Worker<H> {
         }
         if convoys.deadline() <= now.monotonic {
             convoys.tick(fleet, now);
-            *self.launcher.harbor.beat.lock() = convoys.beat(now);
+            self.launcher.harbor.is_captain.store(convoys.is_captain(), Relaxed);
         }
         self.run_errands()?;
         self.write_journal()

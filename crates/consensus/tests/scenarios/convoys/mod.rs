@@ -2,6 +2,7 @@
 
 mod captains;
 mod flooding;
+mod imports;
 mod newcomers;
 mod offenders;
 mod sea;
