@@ -320,6 +320,7 @@ fn sort_out(
     partition: PartitionId,
     (account, key): Named,
     (mut history, resumed_ms): (History, u64),
+    names: &BTreeMap<PoolDigest, String>,
 ) -> Result<Booking, Option<Box<Story>>> {
     let released = history.kept.as_ref().map_or(0, |kept| kept.released);
     let legs = history.kept.as_ref().map(|kept| kept.legs).or(history.answered.as_ref().map(|answered| answered.legs));
@@ -336,7 +337,12 @@ fn sort_out(
             (title(true, moment.0, kind), moment, hold_until, made.legs.are_revoked_singly, holds, Some(made))
         }
         (None, Some(Answered { moment, kind, made, .. })) => {
-            let made = Some(made.with(Vec::new(), history.refers_to));
+            // Only a finish has any.
+            let name = |&Held { leg, ledger, pool, ref units }: &Held<PoolDigest>| {
+                Some(Held { leg, ledger, pool: names.get(&pool)?.clone(), units: units.clone() })
+            };
+            let released = made.holds.iter().filter_map(name).collect();
+            let made = Some(made.with(released, history.refers_to));
             return Err(Some(
                 Story { title: title(true, moment.0, kind), made, fate: Fate::default(), amended: Vec::new() }.into(),
             ));
@@ -427,7 +433,9 @@ pub fn weigh(all: BTreeMap<PartitionId, Facts>, base: PartitionId, audit: &mut A
         known.extend(accounts.into_iter().map(|account| (partition, account.clone())));
         for (named, history) in std::mem::take(&mut facts.keys) {
             let count = u64::from(!history.may_be_kept);
-            match sort_out(partition, named, (history, facts.resumed_ms)) {
+            let amendment = history.answered.iter().filter(|answered| answered.kind == Kind::Amendment);
+            claims.mention(amendment.flat_map(|answered| &answered.made.holds));
+            match sort_out(partition, named, (history, facts.resumed_ms), &facts.pools) {
                 Ok(booking) => bookings.push(booking),
                 Err(Some(story)) => {
                     restored.entry(partition).or_default().other_keys += count;

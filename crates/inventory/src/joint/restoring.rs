@@ -195,7 +195,8 @@ impl Market<'_> {
             let Some(own) = story.as_ref().map(|story| &story.fate).or(is_revoked.then_some(&unchanged)) else {
                 continue;
             };
-            let made = story.as_ref().and_then(|story| story.made.as_ref());
+            // The holds of a finish are what it has released.
+            let made = story.as_ref().and_then(|story| story.made.as_ref()).filter(|_| title.kind != Kind::Amendment);
             let kept = booking.iter().flat_map(Live::holds).filter(|held| made.is_none() && held.ledger == side.ledger);
             let kept = Vec::from_iter(kept.map(|held| (held.leg, side.lot(held))));
             let lost = made.iter().flat_map(|made| &made.holds).map(|held| (held.leg, &held.pool, &held.units));
@@ -280,8 +281,8 @@ impl Market<'_> {
                 let slot = guesser.filter(|_| is_open && self.book.summary.rules.restores_replacements_exactly())?;
                 (original, ended) = (None, Some(Fate { end: Some(End::unseen(self.ledgers[slot])), ..fate.clone() }));
             }
-            self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         }
+        self.sides.iter_mut().for_each(|side| side.state.note_kept(&answer.holds));
         let probe = self.book.records.probe(account, &name.key);
         let size = self.record(&name, Event::Answered(probe, role, &answer));
         self.book.summary.usage_mut(account).add(size, false);

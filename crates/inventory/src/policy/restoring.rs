@@ -180,8 +180,11 @@ impl Story {
             let is_taken = verdict.reason.is_none() && matches!(self.title.kind, Kind::Booking | Kind::Hold);
             let is_extension = self.title.kind == Kind::Amendment
                 && matches!(verdict.effect, Some(Effect::Extended | Effect::Unchanged | Effect::Intended));
+            let is_finish = self.title.kind == Kind::Amendment && verdict.effect == Some(Effect::Changed);
             (holds.len() <= LEGS_MAX * POOLS_PER_OPTION_MAX && holds.iter().all(is_hold))
-                && (holds.is_empty() != is_taken || (is_taken && rules.restores_bookings_without_own_legs()))
+                && (holds.is_empty() != is_taken
+                    || (is_taken && rules.restores_bookings_without_own_legs())
+                    || is_finish)
                 && verdict.expires_ms.is_some() == (is_extension || (is_taken && self.title.kind == Kind::Hold))
                 && (verdict.expires_ms != Some(0) && verdict.business.is_none())
                 && (trailer.cancel_until.len() <= LEGS_MAX && refers_to.iter().all(is_key))

@@ -63,7 +63,8 @@ fn a_finished_change_stays_so_whichever_evidence_shows_it() {
             let kept = &mut disaster.kept;
             assert_eq!(booked(kept), ["0", if is_booked { "" } else { "0" }], "{case}");
             assert_eq!(intend(kept, &request).effect, Some(Effect::Intended), "{case}");
-            assert_eq!(finish(kept, &request, is_booked).effect, finished.effect, "{case}");
+            let repeat = finish(kept, &request, is_booked);
+            assert_eq!((repeat.effect, repeat.holds), (finished.effect, finished.holds), "{case}");
             assert_eq!(kept.main().state("a"), Booked, "{case}");
             assert!(!intents(kept, Audience::Account(ACCOUNT)).contains(&IntentState::Expired), "{case}");
         }
