@@ -68,3 +68,21 @@ A refusal may be answered before its intent is dropped, so its time doesn't end 
 Six new forged histories pass the old checker, or a true one fails it. The last came from `record/changes`: a replacement with fewer legs was refused as `marked`, which names a leg of the old booking, and the checker wanted one of the new. It now demands the very leg that has the mark or the deadline.
 
 The simulator now fails an intent that is granted despite a deadline, a ledger's leaving or a lack of overlap, and ties each step's outcome to the command that was sent. Its replacements add pools and drop ledgers. Its gateway had to guess an addition's count as a real one does, since a booking with a wrong guess is put off for ever.
+
+## What testers found
+
+**A removal between the intent and the finish left both legs.** Only the account's gateways carry the word, and a removal took their keys.
+
+| Option | Why it was or wasn't chosen |
+|---|---|
+| End the intent with the removal | The old partition can't know the decision, so the traveler has both legs or neither. |
+| Take a finish from a key that is gone, or on a secret | Validators send such a gateway nothing, so it could neither find an intent nor prove the finish. It needs a second way into consensus. Not built. |
+| Hold the removal's import back | That holds up the whole channel, and a thief could go on cancelling. |
+| Let every removal keep the keys for an hour | It weakens all removals for the sake of a few. |
+| **Keep the keys just where a change needs them** | The account is *parting*: suspended, and every write but a change's steps is put off. Gateways needed no change. |
+
+The keys stay until the finish is settled, since a merge could open the intent again. The new partition never hears of the finish, so there they stay for the decision's margin of 30 s. A rotation acts at once, because the new key can finish.
+
+**An intent was made although its decision couldn't be.** The gateway went by its own replica, which shows nothing of a base chain that has lost its quorum. It now makes one linearizable read of the new partition first, which also finds a key that is taken, a full account and a lack of overlap. That costs a round trip and no commit. If the key is taken after that read, the attempt is `pending`, and the repeat gets the error. A partition that goes dark after the read still locks the trip: a gateway can't know that no other has sent the decision.
+
+**A restored finish had no holds.** A recovery's lists had holds only for bookings. They now have a finish's too.

@@ -126,7 +126,8 @@ impl Application for Inventory {
         let has_news = summaries.any(|side| side.next_newcomer().is_some() || side.next_to_catch_up().is_some());
         let passing =
             (has_news || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        [self.pruning_due_ms(), self.snapshot_due_ms(), now, passing, idle, book.first_deadline_ms()]
+        let parting = self.sides.iter().filter_map(|side| side.state.summary.parting_due_ms()).min();
+        [self.pruning_due_ms(), self.snapshot_due_ms(), now, passing, idle, parting, book.first_deadline_ms()]
             .into_iter()
             .flatten()
             .min()
@@ -146,7 +147,8 @@ impl Application for Inventory {
     fn solo_due_ms(&self, ledger: LedgerId) -> Option<u64> {
         let side = &self.side(ledger)?.state;
         let others = [side.summary.lapses.due_ms(), side.summary.outage.due_ms].into_iter().flatten();
-        others.filter(|_| side.summary.restoring.is_none()).chain(side.idle_units_due_ms()).min()
+        let own = [side.idle_units_due_ms(), side.summary.parting_due_ms()].into_iter().flatten();
+        others.filter(|_| side.summary.restoring.is_none()).chain(own).min()
     }
 
     fn sides(&self) -> Vec<(PartitionId, Epoch)> {

@@ -173,8 +173,7 @@ impl Receipt {
         let format = leaf.format().into();
         let Leaf { author, key, operation, height, index, verdict, holds, notes, stated } = leaf;
         if verdict.reason == Some(Reason::KeyReused) {
-            let error = OpError::new(ErrorCode::KeyReused, "this key was first used for another operation");
-            return Outcome::error(Some(&key.to_string()), error);
+            return Outcome::error(Some(&key.to_string()), OpError::key_reused());
         }
         let names = if holds.is_empty() { SmallVec::new() } else { names.by_digest() };
         let name = |pool: &PoolDigest| match names.binary_search_by_key(pool, |&(digest, _)| digest) {

@@ -50,6 +50,10 @@ pub struct OpError {
 }
 
 impl OpError {
+    pub fn key_reused() -> OpError {
+        OpError::new(ErrorCode::KeyReused, "this key was first used for another operation")
+    }
+
     pub fn new(code: ErrorCode, message: impl Into<String>) -> OpError {
         OpError { code, message: message.into(), field: None }
     }

@@ -69,7 +69,7 @@ impl Steps {
     }
 
     /// Returns the answer to the reply that `send` is given.
-    pub async fn ask(&self, send: impl FnOnce(Reply) -> Result<(), OpError>) -> Outcome {
+    async fn ask(&self, send: impl FnOnce(Reply) -> Result<(), OpError>) -> Outcome {
         let mailbox = Mailbox::new(&Arc::default());
         let label = Label { line: 0, class: Class::Book, received: std::time::Instant::now() };
         if let Err(error) = send(Reply { mailbox: mailbox.clone(), label }) {

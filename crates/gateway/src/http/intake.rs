@@ -175,7 +175,7 @@ impl<'a> Intake<'a> {
                 return Ok(());
             };
             permit.key = op.key().map(|key| self.api.pending_keys.insert(None, key));
-            return changes::begin(request, self.router, (&self.api.spanning.reads, permit), reply);
+            return changes::begin(request, self.router, permit, reply);
         }
         let is_new_booking = matches!(op, Operation::Book(book) if !book.give_up);
         let Ok(seat) = (if is_new_booking { self.shared.seats.take(partition) } else { Ok(None) }) else {

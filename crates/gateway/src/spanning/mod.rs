@@ -17,8 +17,9 @@ use std::time::Duration;
 use chimera_admission::{Client, Gate};
 use chimera_ops::{OpError, Operation, Outcome, Request};
 
+pub use self::check::judge;
 use self::records::Records;
-use self::span::Span;
+pub use self::span::{Answered, PART_WAIT_MAX, Span};
 use crate::errors;
 use crate::queries::READ_WORK;
 use crate::reply::{Gathering, Outbox, Reply};
@@ -51,7 +52,7 @@ pub fn begin(
             match &span.request.op {
                 Operation::ReadBooking(read) => booking::find(&span, read).await,
                 Operation::Feed(feed) => feed::page(&span, feed, &mut permit).await,
-                Operation::Check(check) => check::judge(&span, check).await,
+                Operation::Check(check) => judge(&span, check).await,
                 write => unopened::turn_away(&span, write.operator().expect("no other read spans partitions")).await,
             }
         };

@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chimera_admission::Client;
+use chimera_inventory::{Moment, View};
 use chimera_ops::{After, Assurance, Consistency, ErrorCode, OpError, Outcome, Place, Places, Request, Status, Token};
 use chimera_types::{LedgerId, Network, PartitionId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::errors;
@@ -16,6 +18,7 @@ use crate::queries::{Query, Read, Subject};
 use crate::reply::{Answer, Class, Gathering, Label, Mailbox, Outbox, Reply};
 use crate::router::{Job, Router};
 use crate::shared::Shared;
+use crate::view::ReadView;
 use crate::workflows::Workflow;
 
 /// A partition that the answer can do without gets this long, so a dark ledger delays the others' answers no more.
@@ -169,6 +172,24 @@ impl Span {
             None => Ok(outcome),
             Some(_) => Err(self.failure_in(place.0, Failure(outcome.into()))),
         }
+    }
+
+    /// `look` also says whether what it has found awaits a verdict. A partition that hasn't opened gives the default.
+    pub async fn probe<T: Default + Send + 'static>(
+        &self,
+        place: (PartitionId, Option<LedgerId>),
+        (look, items): (impl Fn(View, Moment, ReadView) -> (bool, T) + Send + 'static, u32),
+        how: (Consistency, Duration),
+    ) -> Answered<(T, Option<Token>)> {
+        let found = Arc::<Mutex<T>>::default();
+        let kept = found.clone();
+        let subject = Subject::Probe(Box::new(move |state, at, view| {
+            let awaits_verdict;
+            (awaits_verdict, *kept.lock()) = look(state, at, view);
+            awaits_verdict
+        }));
+        let answer = self.read(place, (subject, items), how).await?;
+        Ok((std::mem::take(&mut found.lock()), answer.token))
     }
 
     async fn send(&self, mut read: Read, items: u32, wait_max: Duration) -> Result<Outcome, OpError> {

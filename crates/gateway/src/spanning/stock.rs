@@ -9,10 +9,8 @@ use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{AccountStanding, Consistency, Reason, Token, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
-use parking_lot::Mutex;
 
 use super::span::{Answered, Span};
-use crate::queries::Subject;
 use crate::shared::Closure;
 use crate::view::ReadView;
 
@@ -92,22 +90,13 @@ impl Site {
         Ok(stock)
     }
 
-    /// `look` also says whether what it has found awaits a verdict. A partition that hasn't opened gives the default.
     pub async fn probe<T: Default + Send + 'static>(
         self,
         span: &Span,
-        (look, items): (impl Fn(View, Moment, ReadView) -> (bool, T) + Send + 'static, u32),
+        look: (impl Fn(View, Moment, ReadView) -> (bool, T) + Send + 'static, u32),
         how: (Consistency, Duration),
     ) -> Answered<(T, Option<Token>)> {
-        let found = Arc::<Mutex<T>>::default();
-        let kept = found.clone();
-        let subject = Subject::Probe(Box::new(move |state, at, view| {
-            let awaits_verdict;
-            (awaits_verdict, *kept.lock()) = look(state, at, view);
-            awaits_verdict
-        }));
-        let answer = span.read((self.partition, Some(self.ledger)), (subject, items), how).await?;
-        Ok((std::mem::take(&mut found.lock()), answer.token))
+        span.probe((self.partition, Some(self.ledger)), look, how).await
     }
 
     fn look(self, pools: &Pools, (state, at): (View, Moment), view: ReadView) -> Stock {

@@ -48,13 +48,13 @@ fn a_change_answers_with_both_certificates_and_a_refused_one_leaves_the_trip_as_
     let unknown = json!({"replaces": {"partition": "hotel", "booking": "none"}});
     let stray = cluster.send(&with(swap("stray", 1), unknown));
     assert_eq!([at(&stray, "/partition"), at(&stray, "/reason")], ["hotel", "unknown_booking"]);
+    let taken = json!({"op": "book", "key": "taken", "legs": [{"ledger": "rail", "pools": ["seat"], "count": 2}]});
+    cluster.send(&taken);
+    assert_eq!(at(&cluster.send(&swap("taken", 1)), "/error/code"), "key_reused");
     assert_eq!(intents(&cluster, "gateway"), [""; 0]);
 
     assert_eq!(at(&cluster.send(&swap("many", 2)), "/reason"), "sold_out");
     assert_eq!(at(&cluster.send(&with(swap("dropped", 1), json!({"give_up": true}))), "/reason"), "given_up");
-    let taken = json!({"op": "book", "key": "taken", "legs": [{"ledger": "rail", "pools": ["seat"], "count": 2}]});
-    cluster.send(&taken);
-    assert_eq!(at(&cluster.send(&swap("taken", 1)), "/error/code"), "key_reused");
     assert_eq!(stay(&cluster, "gateway"), (json!("booked"), 2));
 
     let changed = cluster.commit(ACCOUNT, &swap("train", 1));
@@ -65,21 +65,64 @@ fn a_change_answers_with_both_certificates_and_a_refused_one_leaves_the_trip_as_
     assert_eq!(intents(&cluster, "gateway").last().unwrap(), "confirmed");
 }
 
+/// Has the railway go dark once the change has begun, and before its decision. Returns the request.
+fn open_intent(cluster: &mut Cluster) -> Value {
+    let request = with(swap("train", 1), json!({"wait_ms": 4_000}));
+    HOTELS.iter().for_each(|name| cluster.stop(name));
+    eventually("the intent is on its way", || cluster.send(&request).error.is_none());
+    cluster.stop("r");
+    HOTELS.iter().for_each(|name| cluster.start_validator(name));
+    eventually("the intent is open", || intents(cluster, "gateway") == ["open"]);
+    assert_eq!(stay(cluster, "gateway").0, "pending");
+    request
+}
+
+fn await_train(cluster: &Cluster) {
+    let read = json!({"op": "read_booking", "partition": "rail", "booking": "train"});
+    eventually("the train is booked", || or_null(&cluster.send(&read), "/booking/state") == "booked");
+}
+
+fn removal(ledger: &str) -> Value {
+    json!({"op": "admit_account", "key": "out", "ledger": ledger, "account": "market", "identities": []})
+}
+
+#[test]
+fn no_change_begins_while_its_new_partition_is_dark_or_has_removed_the_account() {
+    let mut cluster = cluster_with_stay();
+    cluster.stop("r");
+    assert_eq!(at(&cluster.send(&swap("train", 1)), "/error/code"), "partition_unavailable");
+    cluster.start_validator("r");
+    cluster.commit(RAIL, &removal("rail"));
+    eventually("it is turned away", || at(&cluster.send(&swap("train", 1)), "/error/code") == "unauthorized");
+    assert_eq!((intents(&cluster, "gateway").len(), stay(&cluster, "gateway")), (0, (json!("booked"), 2)));
+}
+
+#[test]
+fn an_account_that_is_removed_during_a_change_finishes_it_and_can_do_nothing_else() {
+    let mut cluster = cluster_with_stay();
+    open_intent(&mut cluster);
+    cluster.commit(HOTEL, &removal("hotel"));
+    let cancel = json!({"op": "cancel", "key": "c", "partition": "hotel", "booking": "stay"});
+    assert_eq!(at(&cluster.send(&cancel), "/status"), "pending");
+    cluster.start_validator("r");
+    eventually("its keys are gone", || or_null(&cluster.send(&cancel), "/error/code") == "unauthorized");
+    let booked = |token, ledger, pool| {
+        let read = json!({"op": "read_pool", "partition": ledger, "ledger": ledger, "pool": pool, "counts": true});
+        cluster.post("gateway", token, &read).booked.unwrap().count()
+    };
+    let [room, shuttle] = ["room", "shuttle"].map(|pool| booked(HOTEL, "hotel", pool));
+    assert_eq!((room, shuttle + booked(RAIL, "rail", "seat")), (1, 1));
+}
+
 #[test]
 fn another_gateway_finishes_a_change_that_was_left_before_or_after_its_decision() {
     for is_decided in [false, true] {
         let mut cluster = cluster_with_stay();
-        cluster.stop("r");
-        let mut request = with(swap("train", 1), json!({"wait_ms": 500}));
-        eventually("the intent is open", || {
-            cluster.send(&request).error.is_none() && intents(&cluster, "gateway") == ["open"]
-        });
-        assert_eq!(stay(&cluster, "gateway").0, "pending");
+        let mut request = open_intent(&mut cluster);
         if is_decided {
             HOTELS.iter().for_each(|name| cluster.stop(name));
             cluster.start_validator("r");
-            let read = json!({"op": "read_booking", "partition": "rail", "booking": "train"});
-            eventually("the train is booked", || or_null(&cluster.send(&read), "/booking/state") == "booked");
+            await_train(&cluster);
             cluster.stop("gateway");
             HOTELS.iter().for_each(|name| cluster.start_validator(name));
         } else {

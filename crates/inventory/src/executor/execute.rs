@@ -133,6 +133,7 @@ impl Inventory {
                 self.end_solo_block(&mut run);
             }
             self.see_to_idle_units(&mut run);
+            self.see_to_parting_accounts(&run);
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)
         });
         self.end_block(result.is_ok());
@@ -270,6 +271,18 @@ impl Inventory {
                 let before = side.extent();
                 side.summary.solo_work += side.send_idle_units_home(run.place.trades);
                 run.footprint.released += side.extent().saturating_sub(before);
+            }
+        }
+    }
+
+    fn see_to_parting_accounts(&mut self, run: &Run) {
+        for part in run.place.parts.iter().filter(|_| !run.draft.is_merge()) {
+            let side = &mut self.sides[part.slot].state;
+            let last_joint = || self.book.mark(&side.summary.book).map(|mark| &mark.summary);
+            if !side.summary.parting.is_empty()
+                && let Some(book) = run.place.trades.then_some(&self.book.state.summary).or_else(last_joint)
+            {
+                side.see_to_parting_accounts(book, run.draft.height);
             }
         }
     }

@@ -114,6 +114,12 @@ impl Market<'_> {
             preempted = found.preempted;
         }
         let (rules, suspended) = (self.book.summary.rules, permissions.barred == Some(Reason::AccountSuspended));
+        // A booking or an intent is refused below.
+        if permissions.is_parting
+            && !matches!(body, Body::Book(_) | Body::Intent(_) | Body::GiveUp(_) | Body::Finish(_))
+        {
+            return Err(Reason::AccountSuspended);
+        }
         if rules.meters_work() && !self.has_room(permissions, suspended, (subject.key, body)) {
             return Err(Reason::AccountFull);
         }
@@ -148,6 +154,9 @@ impl Market<'_> {
                 answer.trailer.remarks.terms = Some(**terms);
             }
             answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
+        }
+        if matches!(body, Body::Book(Bundle { until_ms: Some(_), .. })) {
+            self.book.summary.trip_changes.note_decision(permissions.account, self.book.summary.time_ms);
         }
         answer.is_told_refusal =
             role == Role::Booking && answer.verdict.reason.is_some() && rules.tells_ledgers_of_refusals();

@@ -57,6 +57,8 @@ pub struct Permissions<'a> {
     pub account: Var,
     /// Why it can't book.
     pub barred: Option<Reason>,
+    /// See [`crate::policy::parting`].
+    pub is_parting: bool,
     pub max_units: [Option<u32>; LEDGERS_PER_PARTITION_MAX],
     /// See [`crate::policy::usage::Usage::room`].
     pub basic_room: u64,
@@ -70,12 +72,14 @@ impl<'a> Permissions<'a> {
         sides: &[Track<Side>],
         basic_room: u64,
     ) -> Permissions<'a> {
-        let mut permissions = Permissions { author, account, barred: None, max_units: Default::default(), basic_room };
+        let (barred, is_parting, max_units) = Default::default();
+        let mut permissions = Permissions { author, account, barred, is_parting, max_units, basic_room };
         for (slot, side) in sides.iter().enumerate() {
             let Some(account) = side.state.summary.authority.accounts.get(name) else { continue };
             permissions.max_units[slot] = account.max_units;
             if account.suspended {
                 permissions.barred = Some(Reason::AccountSuspended);
+                permissions.is_parting |= side.state.summary.parting.contains_key(name);
             }
         }
         permissions

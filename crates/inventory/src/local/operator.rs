@@ -248,7 +248,7 @@ impl Local<'_> {
         edit: impl FnOnce(&mut Account),
     ) -> Result<(), Reason> {
         let accounts = &self.side.summary.authority.accounts;
-        let mut account = match accounts.get(name) {
+        let mut account = match self.side.summary.account(name) {
             Some(account) => account.clone(),
             None if !may_create => return Err(Reason::UnknownAccount),
             None if accounts.len() >= ACCOUNTS_MAX => return Err(Reason::TooManyAccounts),

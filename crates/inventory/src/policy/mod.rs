@@ -20,6 +20,7 @@ pub mod openings;
 pub mod orders;
 pub mod outage;
 pub mod owners;
+pub mod parting;
 pub mod policies;
 pub mod pulled;
 pub mod quotas;

@@ -181,7 +181,7 @@ impl Inventory {
                 heard: side.summary.heard,
                 is_stale: side.summary.is_stale(),
                 mending: side.summary.mending.clone(),
-                authority: side.summary.authority.clone(),
+                authority: side.summary.decreed_authority(),
                 newest_round: side.summary.v2.quotas.newest_round,
                 last_fence: side.summary.v2.fences.last(),
                 siblings: side.summary.siblings.clone(),

@@ -4,6 +4,7 @@ use chimera_ops::wire::{Bundle, Key};
 use chimera_types::Hash;
 
 use crate::inventory::Inventory;
+use crate::policy::restoring::{ATTESTED_OPERATION, UNKNOWN_OPERATION};
 use crate::records::format::Ordinal;
 use crate::records::intent::{Intent, Intention};
 use crate::records::live::Live;
@@ -36,6 +37,13 @@ impl Inventory {
                 OpenIntent { key, booking: name.key, made_ms, sealed }
             },
         )
+    }
+
+    /// Whether the answer under an account's key may be to this operation. Nothing if the key has no answer.
+    pub fn is_key_of(&self, account: &str, key: &Key, operation: [u8; 16]) -> Option<bool> {
+        let records = &self.book.state.records;
+        let answer = records.answer(records.find(&self.name_now(account, key)?, Ordinal::MAX).first?.0)?;
+        Some([operation, UNKNOWN_OPERATION, ATTESTED_OPERATION].contains(&answer.operation))
     }
 
     /// Has a replacement's additions want what a block would give them now, so that those units can be pulled.

@@ -14,6 +14,7 @@ use crate::policy::cessions::Cessions;
 use crate::policy::expiry::until_ms;
 use crate::policy::orders::Progress;
 use crate::policy::owners::Owners;
+use crate::policy::parting::TripChanges;
 use crate::policy::recount::Recount;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Bookmark;
@@ -78,6 +79,8 @@ pub struct BookSummary {
     /// What [statements](crate::joint::statements) certify, by account and ledger.
     #[borsh(skip)]
     pub totals: Tree<(Var, LedgerId), Total>,
+    #[borsh(skip)]
+    pub trip_changes: TripChanges,
     #[borsh(skip)]
     pub mirrored: MirroredBook,
     /// A snapshot has them in its public state.

@@ -48,8 +48,12 @@ impl Book {
             Event::Released(booking, legs, _) => (Role::Legs(Var(booking.ordinal), legs | booking.released), Var(0)),
             Event::Amended(booking, _) => (Role::Amended(Var(booking.ordinal)), Var(0)),
             Event::Extended(hold, until_ms) => (Role::Extended(Var(hold.ordinal), hold.hold_until), Var(until_ms)),
-            Event::Intended(booking, _, until_ms) => (Role::Intent(Var(booking.ordinal)), Var(until_ms)),
+            Event::Intended(booking, _, until_ms) => {
+                self.summary.trip_changes.note_intent(name.account, until_ms);
+                (Role::Intent(Var(booking.ordinal)), Var(until_ms))
+            }
             Event::Finished(intent, state) => {
+                self.summary.trip_changes.note_end(name.account, height);
                 (Role::Finish(state, Var(intent.booking), Var(intent.ordinal)), Var(intent.until_ms))
             }
             Event::Linked(link) => (Role::Link(link), Var(0)),

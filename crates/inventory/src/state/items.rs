@@ -7,7 +7,6 @@ use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Lot, Units};
 
 use crate::channels::Item;
-use crate::policy::authority::ACCOUNTS_MAX;
 use crate::policy::orders::{Covered, Order};
 use crate::pools::change::Change;
 use crate::state::side::Side;
@@ -39,12 +38,7 @@ impl Side {
             Item::Retire(name) => self.retire(&name),
             Item::Onward(to, lot, claims) if self.partition == self.base => self.pass_on(self.resolve(to), lot, claims),
             Item::Onward(..) | Item::EndOfMove(..) | Item::Fence(_) | Item::EndOfNews(_) | Item::Knows(_) => {}
-            Item::Account(name, account) => {
-                let accounts = &mut Arc::make_mut(&mut self.summary.authority).accounts;
-                if accounts.len() < ACCOUNTS_MAX || accounts.contains_key(&name) {
-                    accounts.insert(name, account);
-                }
-            }
+            Item::Account(name, account) => self.set_account(name, account),
             Item::Sealed(sealed) => self.receive_sealed(sealed),
             Item::Unsealed(sealed, key) => {
                 self.receive_sealed(sealed);

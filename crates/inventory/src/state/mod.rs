@@ -15,6 +15,7 @@ pub mod mirrored;
 pub mod opening;
 pub mod openings;
 pub mod owners;
+pub mod parting;
 pub mod partners;
 pub mod peer_sets;
 pub mod policies;

@@ -147,7 +147,7 @@ impl Side {
     pub fn introduce_account(&mut self, side: PartitionId, name: &str) {
         if self.summary.openings.sides.contains_key(&side) {
             self.summary.openings.introduce(side, name);
-            let item = self.summary.authority.accounts.get(name).map(|account| self.open_account_item(name, account));
+            let item = self.summary.account(name).map(|account| self.open_account_item(name, account));
             self.send_all(&[side], item.into_iter().collect());
             self.summary.v2.pulls.urgent_sends += 1;
         }

@@ -42,9 +42,7 @@ impl Side {
         self.summary.v2.quotas.set(pool, cap);
         for peer in peers.into_iter().filter(|_| is_due) {
             if self.may_grant_to(peer) {
-                if let Some(own) =
-                    self.summary.authority.accounts.get(account).filter(|_| is_sealed && told.insert(peer))
-                {
+                if let Some(own) = self.summary.account(account).filter(|_| is_sealed && told.insert(peer)) {
                     self.send(peer, &self.account_item(account, own));
                 }
                 self.tell(peer, (pool, round), News::Grant(name.clone(), 0));

@@ -102,7 +102,7 @@ impl Side {
             if self.summary.rules.proves_refusals() && (keys.size() < ACCOUNTS_MAX || keys.contains_key(&name)) {
                 keys.insert_mut(name.clone(), *key);
             }
-            if self.summary.authority.accounts.get(&name) != Some(&account) {
+            if self.summary.account(&name) != Some(&account) {
                 self.receive(Item::Account(name, account));
             }
         } else if closed.size() + revealed.size() < ACCOUNTS_MAX || closed.contains_key(&sealed.id) {

@@ -19,6 +19,7 @@ pub const BOOK: Layout<BookSummary> = sections! {
     "replays" => v3.replays,
     "restored" => restored,
     "totals" => totals,
+    "trip_changes" => trip_changes,
 };
 
 /// What only validators have of a side.
@@ -39,6 +40,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "newcomers" => newcomers,
     "next_to_leave" => next_to_leave,
     "openings" => openings,
+    "parting" => parting,
     "pull_deposits" => v2.pulls.deposits,
     "pulled" => pulled,
     "replays" => replays,

@@ -27,6 +27,7 @@ use crate::policy::openings::Openings;
 use crate::policy::orders::Orders;
 use crate::policy::outage::Outage;
 use crate::policy::owners::Owners;
+use crate::policy::parting::Parting;
 use crate::policy::policies::Policies;
 use crate::policy::pulled::Pulled;
 use crate::policy::quotas::Quotas;
@@ -89,6 +90,8 @@ pub struct SideSummary {
     /// Those after it, oldest first.
     pub unsettled: Vec<Unsettled>,
     pub authority: Arc<Authority>,
+    /// The accounts that `authority` has with keys, although they are removed.
+    pub parting: Tree<String, Parting>,
     pub known_since: KnownSince,
     /// The validators of the next block.
     pub set: Arc<ValidatorSet>,
@@ -217,6 +220,7 @@ impl Side {
             settled: 0,
             unsettled: Vec::new(),
             authority: Arc::new(authority),
+            parting: Tree::default(),
             known_since: KnownSince::default(),
             set: network.set_at_origin(partition, ledger).clone(),
             channels: Side::first_channels(network, partition, ledger),

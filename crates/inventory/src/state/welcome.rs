@@ -91,7 +91,7 @@ impl Side {
 
     /// The operators' keys come last, so a partition that has those knows whom the ledger doesn't admit.
     fn key_items(&self) -> Vec<Item> {
-        let authority = &self.summary.authority;
+        let authority = self.summary.decreed_authority();
         let accounts = authority.accounts.iter().map(|(name, account)| self.account_item(name, account));
         accounts.chain([Item::Operators(authority.operators.clone())]).collect()
     }

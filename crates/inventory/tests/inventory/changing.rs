@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use chimera_inventory::{Audience, LAPSE_WAIT_MS, RETENTION_MS, View};
 use chimera_ops::wire::{Body, Command, Key};
 use chimera_ops::*;
+use chimera_types::Application;
 use serde_json::{Value, json};
 
 use crate::capping::restore_all;
@@ -202,6 +203,68 @@ fn nothing_that_suppliers_do_meanwhile_bars_the_finish() {
         assert_eq!(finish(&mut world, &request, true).effect, Some(Effect::Changed));
         assert_eq!((world.main().state("a"), booked(&mut world)), (BookingState::Booked, [room, ""].map(String::from)));
     }
+}
+
+fn removal(ledger: &str) -> Value {
+    json!({"op": "admit_account", "key": "out", "ledger": ledger, "account": ACCOUNT, "identities": []})
+}
+
+fn has_keys(chain: &Chain) -> bool {
+    chain.app.may_sign(&Author::Account(ACCOUNT.into()), &secret(ACCOUNT_SEED).identity())
+}
+
+#[test]
+fn a_removed_account_keeps_its_keys_for_the_finish_alone_until_that_is_settled() {
+    let (mut world, request) = (world_with_trip(trip("a", 1)), swap("b", "a"));
+    intend(&mut world, &request);
+    world.send(removal("rail"));
+    // Nor does this let it book again, or keep its keys for good.
+    world.send(with(suspend(), "suspended", false));
+    restore_all(&mut world);
+    assert!(!has_keys(world.chain("rail")));
+    assert_eq!(world.send(trip("new", 1)).reason, Some(Reason::AccountSuspended));
+    assert_eq!(world.send(amend("cancel", "c", "a")).status, Status::Pending);
+
+    // Only the railway decides the first finish.
+    let chain = world.main();
+    let (hotels_tip, block) = (chain.tips[&HOTEL], chain.joint(vec![signed(chain, finish_of(&request, true))]));
+    chain.decide(&[RAIL], block);
+    chain.tips.insert(HOTEL, hotels_tip);
+    [HOTEL, RAIL].into_iter().for_each(|ledger| _ = chain.solo(ledger, Vec::new()));
+    merge(chain);
+    assert_eq!(finish(&mut world, &request, true).effect, Some(Effect::Changed));
+    assert!(world.main().app.due_ms() <= Some(world.main().time_ms));
+    world.main().commit(Vec::new());
+    assert_eq!((has_keys(world.main()), booked(&mut world)), (false, ["0", ""].map(String::from)));
+}
+
+#[test]
+fn a_removal_waits_for_no_intent_beyond_its_expiry_and_spares_no_key_that_was_rotated_out() {
+    for is_rotated in [false, true] {
+        let mut world = world_with_trip(trip("a", 1));
+        let expires_ms = intend(&mut world, &swap("b", "a")).expires_ms.unwrap();
+        let rotation = with(with(removal("rail"), "key", "other"), "identities", json!([secret(99).identity()]));
+        is_rotated.then(|| world.order(rotation));
+        world.send(removal("rail"));
+        assert_eq!(has_keys(world.main()), !is_rotated);
+        assert_eq!(world.main().app.solo_due_ms(RAIL), Some(expires_ms));
+        solo_at(world.main(), RAIL, expires_ms);
+        assert!(!has_keys(world.main()) && world.main().app.solo_due_ms(RAIL) != Some(expires_ms));
+    }
+}
+
+#[test]
+fn a_removed_account_can_look_up_a_decision_that_was_just_made() {
+    let (mut world, request) = (world_with_trip(trip("a", 1)), swap("b", "a"));
+    let decided = decide(&mut world, &request, u64::MAX);
+    world.send(removal("air"));
+    assert!(!has_keys(world.chain("air+hotel")));
+    assert_eq!(give_up(&mut world, &request).holds, decided.holds);
+    let chain = world.chain("air");
+    chain.time_ms = chain.app.due_ms().unwrap();
+    assert_eq!(chain.time_ms, decided.time_ms.unwrap() + DECISION_MARGIN_MS);
+    chain.commit(Vec::new());
+    assert!(!has_keys(chain));
 }
 
 #[test]

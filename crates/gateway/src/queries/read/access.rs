@@ -68,7 +68,7 @@ impl Read {
         let account = || view.shared.authority.account.clone().map(Author::Account);
         let op = match &self.subject {
             Subject::Other(op) => op,
-            Subject::Probe(_) if view.ledgers().len() == 1 => return account(),
+            Subject::Probe(_) if view.ledgers().len() == 1 || self.side.is_none() => return account(),
             _ => return None,
         };
         match (op.operator_role(), &**op) {
