@@ -88,6 +88,8 @@ pub struct Books {
     pub bookings: BTreeMap<String, Booking>,
     /// By their bookings.
     pub intents: BTreeMap<String, Intent>,
+    /// Where each account has had an intent or a decision.
+    pub changers: BTreeSet<(PartitionId, Author)>,
     /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
     keys: BTreeMap<String, (u64, Vec<Leaf>)>,
     /// A partition's live bookings after each committed block that changed them.
@@ -289,6 +291,7 @@ impl World {
                     height,
                     sets,
                     repeat,
+                    follows_change: self.books.changers.contains(&(partition, leaf.author.clone())),
                     would_hold,
                     confirms,
                     extends,

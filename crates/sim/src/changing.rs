@@ -42,6 +42,7 @@ pub enum Step {
 #[derive(Debug)]
 pub struct Intent {
     change: Change,
+    author: Author,
     until_ms: u64,
     /// A leg that was to go has been revoked meanwhile.
     pub has_lost_a_leg: bool,
@@ -121,6 +122,10 @@ impl Order {
 }
 
 impl Books {
+    pub fn has_open_intent(&self, partition: PartitionId, author: &Author) -> bool {
+        self.intents.values().any(|intent| (intent.change.old, &intent.author) == (partition, author))
+    }
+
     /// Whether this ledger's revocation leaves the booking's other legs alone, since its own is to go or has gone.
     pub fn is_giving_up(&self, key: &str, booking: &Booking, ledger: LedgerId) -> bool {
         let has_leg = booking.units.iter().any(|unit| unit.0 == ledger);
@@ -209,6 +214,7 @@ impl World {
             }
             Step::Finish { change, is_booked } => self.enter_finish(change, *is_booked, (leaf, units))?,
         };
+        self.books.changers.insert((draft.partition, leaf.author.clone()));
         path.into_iter().for_each(|path| self.coverage.reach(path));
         Ok(())
     }
@@ -245,7 +251,10 @@ impl World {
         let until_ms = draft.time_ms + INTENT_MS;
         ensure!(leaf.verdict.expires_ms == Some(until_ms), "{key} expires at {:?}", leaf.verdict.expires_ms);
         self.books.bookings.entry(booking.clone()).and_modify(|live| live.had_intent = true);
-        self.books.intents.insert(booking.clone(), Intent { change: change.clone(), until_ms, has_lost_a_leg: false });
+        self.books.intents.insert(
+            booking.clone(),
+            Intent { change: change.clone(), author: leaf.author.clone(), until_ms, has_lost_a_leg: false },
+        );
         Ok(None)
     }
 

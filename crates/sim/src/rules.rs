@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_ops::{Author, Effect, Leaf, Operation, PoolRules, Reason, Sent, Units};
+use chimera_ops::{Author, Effect, Leaf, OpKind, Operation, PoolRules, Reason, Sent, Units};
 use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, PartitionId, SetId};
 
 use crate::books::{Unit, units_of};
@@ -20,6 +20,8 @@ use crate::{Path, Verdict, ensure};
 #[derive(Debug, Clone, Default)]
 struct Account {
     identities: Vec<Identity>,
+    /// Those that it had until it was removed.
+    last_keys: Vec<Identity>,
     max_units: Option<u32>,
     suspended: bool,
 }
@@ -48,6 +50,10 @@ impl Version {
             Author::Operator(_) => self.operators.contains(signer),
             Author::Account(_) => self.account(author).is_some_and(|account| account.identities.contains(signer)),
         }
+    }
+
+    fn has_removed(&self, author: &Author, signer: &Identity) -> bool {
+        self.account(author).is_some_and(|account| account.identities.is_empty() && account.last_keys.contains(signer))
     }
 
     fn account(&self, author: &Author) -> Option<&Account> {
@@ -84,6 +90,8 @@ pub struct Deed {
     pub sets: Vec<SetId>,
     /// It only repeats its key's outcome.
     pub repeat: bool,
+    /// Its account has had an intent or a decision in this partition.
+    pub follows_change: bool,
     /// For each ledger on which a bundle wants more than it gives back, the least and the most that its account would
     /// then hold. They differ by the bookings that are on retired pools.
     pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
@@ -176,7 +184,11 @@ impl Rules {
         next.sent.extend(sent);
         let path = match operation {
             Operation::AdmitAccount(admit) => {
-                next.accounts.entry(admit.account.clone()).or_default().identities = admit.identities.clone();
+                let account = next.accounts.entry(admit.account.clone()).or_default();
+                let before = std::mem::replace(&mut account.identities, admit.identities.clone());
+                if !before.is_empty() {
+                    account.last_keys = before;
+                }
                 Path::AccountAdmitted
             }
             Operation::LimitAccount(limit) => {
@@ -340,7 +352,10 @@ impl World {
                 let is_veiled = is_gateway && partition.is_opened() && !self.acts_for(seat.process, &author);
                 for key in KEYS.ring(&author).iter().map(|secret| secret.identity()) {
                     let admits = |ledger| {
-                        self.rules.admits(ledger, &author, &key) && self.is_introduced(&author, ledger, partition)
+                        let is_parting = self.rules.latest(ledger).has_removed(&author, &key)
+                            && self.books.has_open_intent(partition, &author);
+                        (self.rules.admits(ledger, &author, &key) || is_parting)
+                            && self.is_introduced(&author, ledger, partition)
                     };
                     let is_admitted = ledgers.iter().copied().all(admits);
                     let accepts = replica.app().may_sign(&author, &key);
@@ -405,7 +420,16 @@ impl World {
             may_any(holds) || sides.iter().any(|&(ledger, _)| shipped(ledger).iter().any(|rules| holds(ledger, rules)))
         };
         let admits = |rules: &Version| deed.signer.is_none_or(|signer| rules.admits(author, &signer));
-        ensure!(may_all(&|_, rules| admits(rules)), "its signer doesn't speak for {author:?}");
+        // A removed account's last keys can only bring its changes of suppliers to an end.
+        let begins_nothing = match deed.leaf.notes.map(|notes| notes.op) {
+            Some(OpKind::Book | OpKind::Intent) => verdict.reason.is_some(),
+            op => op == Some(OpKind::Finish),
+        };
+        let is_parting = |rules: &Version| {
+            (deed.follows_change && (deed.repeat || begins_nothing))
+                && deed.signer.is_some_and(|signer| rules.has_removed(author, &signer))
+        };
+        ensure!(may_all(&|_, rules| admits(rules) || is_parting(rules)), "its signer doesn't speak for {author:?}");
         let amended = match self.clients.operation(&key.to_string()) {
             Some(Operation::Amend(amend)) => Some(Author::Account(amend.account.clone())),
             _ => None,
@@ -457,7 +481,12 @@ impl World {
             Some(Reason::CancelUntilMs) if self.clients.orders[&key.to_string()].is_stand_in() => {
                 (deadlines().any(|[_, may_have]| may_have), Path::RefusedByRule)
             }
-            Some(Reason::AccountSuspended) => (may_any(&|_, rules| rules.suspends(author)), Path::RefusedSuspended),
+            Some(Reason::AccountSuspended) => {
+                let is_removed = |rules: &Version| rules.account(author).is_some_and(|own| own.identities.is_empty());
+                let suspends =
+                    |_, rules: &Version| rules.suspends(author) || (deed.follows_change && is_removed(rules));
+                (may_any(&suspends), Path::RefusedSuspended)
+            }
             Some(Reason::NotAllowed) => {
                 let to = match self.clients.operation(&key.to_string()) {
                     Some(Operation::Move(sent)) => self.network.combination_named(&sent.to).unwrap_or(deed.partition),
