@@ -70,7 +70,7 @@ pub(crate) fn given(present: &[&str], absent: &[&str]) -> Value {
     let rule = |field: &str, is_present: bool| match (field, is_present) {
         ("pools" | "add" | "any_of" | "validators", true) => json!({"minItems": 1}),
         ("pools" | "add" | "any_of" | "validators", false) => json!({"maxItems": 0}),
-        ("all" | "same_units" | "all_or_none" | "waive", _) => json!({"const": is_present}),
+        ("all" | "same_units" | "all_or_none" | "waive" | "lift", _) => json!({"const": is_present}),
         (_, true) => json!({"not": {"type": "null"}}),
         (_, false) => json!({"type": "null"}),
     };

@@ -84,6 +84,8 @@ table! {
     HOLD: 1..=HOLD_MS_MAX, "ms";
     POOLS: 1..=POOLS_PER_OPERATION_MAX, "pools";
     POOL_UNITS: 1..=UNITS_PER_POOL_MAX, "units a pool";
+    CAPACITY: 0..=UNITS_PER_POOL_MAX, "units a pool";
+    VERSION: 0..=(1u64 << 53) - 1, "as a version";
     RANGES: 1..=RANGES_MAX, "separate ranges";
     CLOSED_RANGES: 0..=256, "separate ranges";
     NEEDS: 1..=LEGS_MAX * POOLS_PER_OPTION_MAX, "needs";

@@ -8,7 +8,7 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Assurance, Certificate, OnRevoke, OpError, PoolRules, Token, Units};
+use crate::{Assurance, Capacity, Certificate, OnRevoke, OpError, PoolRules, Token, Units};
 
 /// Declares enumerations that are words in JSON and one byte, their position, in borsh. Add only at the end.
 macro_rules! words {
@@ -119,6 +119,12 @@ words! {
         StopSell,
         /// A change of suppliers has run out of time. In `replaced` it means that the old legs stand beside the new.
         ChangeExpired,
+        /// Only a shared pool can have a count.
+        NotShared,
+        /// Each of the pools has had a count with a higher version.
+        StaleVersion,
+        /// The pool has a count. So it sells no particular units, takes no stock beyond that, and stays shared.
+        HasCapacity,
     }
 
     /// Whose decision makes an outcome final.
@@ -129,7 +135,7 @@ words! {
         Own,
     }
 
-    /// What a cancellation, a confirmation, an extension or a step of a change of suppliers did.
+    /// What a cancellation, a confirmation, an extension, a step of a change of suppliers or a count did.
     pub enum Effect {
         Released,
         AlreadyCancelled,
@@ -150,6 +156,8 @@ words! {
         Changed,
         /// It has left the old booking as it was.
         Abandoned,
+        /// Some of the pools have had a count with a higher version, and keep that.
+        Superseded,
     }
 
     /// How far a change of suppliers has come in the old booking's partition.
@@ -308,6 +316,8 @@ parts! {
         /// The pool's, if it has any but `shared`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub rules: Option<PoolRules>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub capacity: Option<Capacity>,
     }
 
     /// One item of a feed: a booking entered `state`, and took, kept or released `holds`.
@@ -389,8 +399,8 @@ impl Booking {
 }
 
 impl PoolCounts {
-    pub fn show_rules(&mut self, rules: PoolRules) {
-        self.shared = rules.shared;
+    pub fn show_rules(&mut self, rules: PoolRules, capacity: Option<Capacity>) {
+        (self.shared, self.capacity) = (rules.shared, capacity);
         self.rules = Some(rules).filter(|rules| PoolRules { shared: false, ..rules.clone() } != PoolRules::default());
     }
 
@@ -496,6 +506,8 @@ pub struct Outcome {
     /// The pool's, if it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<PoolRules>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<Capacity>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub booking: Option<Booking>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

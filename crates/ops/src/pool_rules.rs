@@ -14,6 +14,7 @@ use crate::sections::{Flagged, Layout};
 
 /// The tagged rules, each under its name in JSON.
 const TAGGED: Layout<PoolRules> = crate::sections! {
+    "capacity" => capacity,
     "min_nights" => min_nights,
     "offer_keys" => offer_keys,
     "stop_sell" => stop_sell,
@@ -52,9 +53,38 @@ pub struct PoolRules {
     /// Bars all sales, whichever units are closed or reopened meanwhile.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stop_sell: bool,
+    /// It travels with the rules, so whoever is told of those has it. Only `set_capacity` sets it, and reads show it apart.
+    #[serde(skip)]
+    pub capacity: Option<Capacity>,
+}
+
+/// A pool's count, from `set_capacity`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Capacity {
+    /// The most that may be booked in all partitions together.
+    pub units: u32,
+    pub version: u64,
+    /// How many more the pool still has. None is sold until these have come free and are withdrawn.
+    pub owed: u32,
+}
+
+impl Capacity {
+    /// In place of the `units` of a count that was lifted, whose version is still remembered.
+    pub const LIFTED: u32 = u32::MAX;
 }
 
 impl PoolRules {
+    /// The count that is in force.
+    pub fn count(&self) -> Option<Capacity> {
+        self.capacity.filter(|count| count.units != Capacity::LIFTED)
+    }
+
+    #[inline]
+    pub fn owes_units(&self) -> bool {
+        self.capacity.is_some_and(|count| count.owed > 0)
+    }
+
     pub fn bar_all_sales(&self, now_ms: u64) -> bool {
         self.sell_until_ms.is_some_and(|until_ms| until_ms <= now_ms)
             || self.max_per_account == Some(0)
@@ -62,7 +92,7 @@ impl PoolRules {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.offer_keys.as_ref().is_none_or(|keys| OFFER_KEYS.allows(keys.len()))
+        self.capacity.is_none() && self.offer_keys.as_ref().is_none_or(|keys| OFFER_KEYS.allows(keys.len()))
     }
 
     pub(crate) fn is_known_to(&self, rules: Rules) -> bool {
@@ -89,7 +119,7 @@ impl BorshDeserialize for PoolRules {
     }
 }
 
-/// Lists each field of [`PoolRules`] once. A new one goes last, since its place is its bit in [`NamedRules`].
+/// Lists each rule of [`PoolRules`] once. A new one goes last, since its place is its bit in [`NamedRules`].
 macro_rules! pool_rules {
     ($($rule:ident $field:ident),*) => {
         #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]

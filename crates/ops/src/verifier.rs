@@ -268,7 +268,7 @@ fn leaf_in(
     let is_business = author.operator().is_some() && certificate.op.is_none_or(|op| !op.is_joint());
     let fits_author = match is_business {
         false => business == Business::default(),
-        true => effect.is_none() && expires_ms.is_none(),
+        true => effect.is_none_or(|effect| effect == Effect::Superseded) && expires_ms.is_none(),
     };
     require(fits_author, "its author can have no such outcome")?;
     let holds: List<_> =
@@ -340,6 +340,7 @@ fn is_plain_write(outcome: &Outcome) -> bool {
             pending: None,
             closed: None,
             rules: None,
+            capacity: None,
             booking: None,
             bookings: None,
             account: None,

@@ -31,6 +31,8 @@ fn every_operation_survives_a_trip_through_json() {
         json!({"op": "move", "key": "k", "ledger": "hotel", "all": true, "page": 2, "from": "x", "to": "y"}),
         json!({"op": "withdraw", "key": "k", "ledger": "hotel", "pools": ["a"], "units": "1,3-4", "partition": "x"}),
         json!({"op": "retire", "key": "k", "ledger": "hotel", "pools": ["a"]}),
+        json!({"op": "set_capacity", "key": "k", "ledger": "hotel", "pools": ["a"], "units": 0, "version": 7}),
+        json!({"op": "set_capacity", "key": "k", "ledger": "hotel", "pools": ["a"], "lift": true, "version": 7}),
         json!({"op": "admit_account", "key": "k", "ledger": "hotel", "account": "m", "identities": [identity]}),
         json!({"op": "limit_account", "key": "k", "ledger": "hotel", "account": "m", "max_units": 9}),
         json!({"op": "suspend_account", "key": "k", "ledger": "hotel", "account": "m", "suspended": false}),
@@ -62,6 +64,12 @@ fn an_error_names_its_field() {
     let keeping = |fields| {
         let mut json = hotel(fields);
         (json["replaces"], json["legs"][0]) = ("j".into(), json!({"ledger": "rail", "keep": 0}));
+        json
+    };
+    let count = |field: &str, value: Value| {
+        let mut json =
+            json!({"op": "set_capacity", "key": "k", "ledger": "l", "pools": ["a"], "units": 1, "version": 1});
+        json[field] = value;
         json
     };
     let twice =
@@ -99,6 +107,13 @@ fn an_error_names_its_field() {
         (cancel("assurance", json!("some")), "assurance"),
         (cancel("after", json!([])), "after"),
         (twice, "pools[1]"),
+        (count("units", Value::Null), "units"),
+        (count("units", json!(-1)), "units"),
+        (count("units", json!(65_537)), "units"),
+        (count("lift", json!(true)), "lift"),
+        (count("version", Value::Null), "version"),
+        (count("version", json!(1u64 << 53)), "version"),
+        (count("pools", json!([])), "pools"),
         (json!({"op": "rotate_operator", "key": "k", "ledger": "l", "identities": ["00".repeat(32)]}), "identities[0]"),
         (json!({"op": "move", "key": "k", "ledger": "l", "all": true, "from": "x", "to": "x"}), "to"),
         (json!({"op": "feed", "partition": "x", "cursor": "start"}), "cursor"),

@@ -210,6 +210,7 @@ impl World {
             11 | 12 => {
                 let [min_pools, max_hold_ms, cancel_until_ms] = [20, 50, 50].map(|share| self.dice.percent(share));
                 let rules = PoolRules {
+                    capacity: None,
                     min_pools: min_pools.then_some(2),
                     max_hold_ms: max_hold_ms.then_some(1_000),
                     cancel_until_ms: cancel_until_ms.then_some(1),

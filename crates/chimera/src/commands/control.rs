@@ -372,6 +372,7 @@ pub async fn rules(args: RulesArgs) -> Result<ExitCode> {
         selection,
     } = args;
     let given = NamedRules::from(PoolRules {
+        capacity: None,
         shared,
         min_pools,
         max_hold_ms,

@@ -36,6 +36,7 @@ const REASONS = new Map([
   ["min_nights", "that night is sold only as part of a longer stay"],
   ["sell_until_ms", "its sales have ended"],
   ["stop_sell", "its supplier has stopped sales"],
+  ["has_capacity", "it is sold by count, and not by number"],
   ["offer_keys", "it is sold only on an offer that its supplier has signed"],
   ["max_per_account", "that is more of it than one account may hold"],
   ["account_suspended", "a ledger has suspended this account"],

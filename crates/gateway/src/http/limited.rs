@@ -72,6 +72,7 @@ fn reach(op: &Operation) -> Option<Vec<&String>> {
         Operation::Retire(retire) => &retire.pools,
         Operation::Close(close) | Operation::Reopen(close) => &close.pools,
         Operation::SetRules(set) => &set.pools,
+        Operation::SetCapacity(set) => &set.pools,
         Operation::ListBookings(list) => &list.pools,
         _ => return None,
     };

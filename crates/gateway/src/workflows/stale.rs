@@ -22,9 +22,10 @@ pub fn renew(own: &mut PoolView, (ledger, pool): (LedgerId, &PoolDigest), view: 
 }
 
 /// Corrects the answer to `read_pool`.
-pub fn show(PoolView { free, closed, rules, .. }: PoolView, answer: &mut Outcome) {
+pub fn show(PoolView { free, pending, closed, rules, capacity, .. }: PoolView, answer: &mut Outcome) {
     let counts = matches!(answer.free, Some(Tally::Count(_)));
-    answer.free = Some(Tally::of(&free, counts));
+    (answer.free, answer.pending) = (Some(Tally::of(&free, counts)), Some(Tally::of(&pending, counts)));
+    answer.capacity = capacity;
     answer.closed = (!closed.is_empty()).then(|| Tally::of(&closed, counts));
     answer.rules = Some(rules).filter(|rules| *rules != PoolRules::default());
 }
@@ -54,9 +55,9 @@ impl StalePage {
             renew(own, (ledger, &PoolDigest::of(name)), view)?;
         }
         for counts in stale {
-            let PoolView { free, closed, rules, .. } = &self.pools[&counts.pool];
-            (counts.free, counts.closed) = (free.len() as u32, closed.len() as u32);
-            counts.show_rules(rules.clone());
+            let PoolView { free, pending, closed, rules, capacity, .. } = &self.pools[&counts.pool];
+            [counts.free, counts.pending, counts.closed] = [free, pending, closed].map(|units| units.len() as u32);
+            counts.show_rules(rules.clone(), *capacity);
         }
         let in_all = self.in_all.iter().fold(Units::every(), |all, name| all.intersection(&self.pools[name].free));
         page.free.iter_mut().for_each(|free| *free = Tally::of(&in_all, true));

@@ -2,7 +2,7 @@
 //!
 //! Those can be booked there all the same, so a search lists them and a read shows their rules. The base chain has both.
 
-use chimera_inventory::{Inventory, Moment, View};
+use chimera_inventory::{Inventory, Moment, PoolView, View};
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{CursorScope, Outcome, PoolCounts, Search};
@@ -72,8 +72,8 @@ pub fn complete(mut untold: Untold, view: ReadView) -> Outcome {
             Err(error) => return Outcome::error(None, error),
         }
     } else {
-        let rules = view.replica.app().read_pool_by_digest(View::Decided, ledger, &pool).rules;
-        answer.rules = rules.shared.then_some(rules);
+        let PoolView { rules, capacity, .. } = view.replica.app().read_pool_by_digest(View::Decided, ledger, &pool);
+        (answer.rules, answer.capacity) = (rules.shared.then_some(rules), capacity);
     }
     cite(answer, ledger, view);
     untold.answer
@@ -95,9 +95,9 @@ pub fn add_pools(page: &mut Outcome, (search, untold): (&Search, &[usize]), ledg
     let (pools, next) = (page.pools.get_or_insert_default(), &mut page.next);
     if search.beginning().is_none() {
         for &at in untold {
-            let rules = app.read_pool(View::Decided, ledger, &pools[at].pool).rules;
+            let PoolView { rules, capacity, .. } = app.read_pool(View::Decided, ledger, &pools[at].pool);
             if rules.shared {
-                pools[at].show_rules(rules);
+                pools[at].show_rules(rules, capacity);
             }
         }
         return;

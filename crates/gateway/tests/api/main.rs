@@ -2,6 +2,7 @@
 
 mod access;
 mod admissions;
+mod capacity;
 mod capped_pulls;
 mod changes;
 mod cluster;

@@ -132,6 +132,10 @@ impl Inventory {
             {
                 self.end_solo_block(&mut run);
             }
+            if let [track] = &mut self.sides[..] {
+                let (start, was_recovering) = (track.start().pools.journal, track.start().summary.is_recovering());
+                track.state.collect_debts(start, was_recovering || run.concerns.is_recovery);
+            }
             self.see_to_idle_units(&mut run);
             self.see_to_parting_accounts(&run);
             self.finish(run, hashes, batches, entries.contains(&Entry::SnapshotRequest), expected)

@@ -50,6 +50,7 @@ impl Inventory {
             side.state.summary.holders.begin_block();
             side.state.summary.openings.begin_block();
             side.state.summary.kept.clear();
+            side.state.summary.matched.clear();
             side.state.summary.runs_sent_home = 0;
             parts.push(Part { slot, journal: 0, next_set: None });
         }

@@ -117,10 +117,18 @@ impl Market<'_> {
 
     /// Whether a leg for which no option is on sale has one that may be, once the base chain has told of its pools.
     fn may_be_untold(&self, (reason, leg): Refusal, bundle: &Bundle, numbers: &[u32]) -> bool {
-        use Reason::{MaxHoldMs, MinNights, MinPools, OfferExpired, OfferKeys, SellUntilMs, StopSell, UnknownPool};
+        use Reason::*;
         matches!(
             reason,
-            UnknownPool | SellUntilMs | MinPools | MinNights | MaxHoldMs | OfferKeys | OfferExpired | StopSell
+            UnknownPool
+                | SellUntilMs
+                | MinPools
+                | MinNights
+                | MaxHoldMs
+                | OfferKeys
+                | OfferExpired
+                | StopSell
+                | HasCapacity
         ) && offers(bundle, numbers).any(|offer| Some(offer.choice.leg) == leg && self.lacks_pool(offer))
     }
 

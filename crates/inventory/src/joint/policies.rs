@@ -133,7 +133,7 @@ impl Market<'_> {
     fn hide_barred_units(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) {
         let side = &mut self.sides[self.slot(ledger)].state;
         let Some(policy) = side.summary.v2.policies.get(pool) else { return };
-        let (pass, runs) = (policy.work(side.pools.fragments(pool)), side.pools.hide(pool, &policy.closed));
+        let (pass, runs) = (policy.work(side.pools.fragments(pool)), side.pools.hide(pool, &policy.barred()));
         let by_pool = side.summary.rules.counts_closures_by_pool();
         side.pools.work += if by_pool { pass } else { 1 + (policy.closed.runs().len() + runs) as u64 };
         let claimed = self.claimed_by_others(bundle, ledger, pool);

@@ -5,7 +5,7 @@
 
 use chimera_ops::codec::Var;
 use chimera_ops::limits::POOLS_PER_OPTION_MAX;
-use chimera_ops::wire::Bundle;
+use chimera_ops::wire::{Bundle, Want};
 use chimera_ops::{Held, Offer, PoolRules, Reason};
 use jiff::civil::Date;
 use smallvec::{SmallVec, smallvec};
@@ -33,6 +33,10 @@ impl Side {
             let stay = || lengths.get_or_insert_with(by_name).as_ref().map_or(pools, |lengths| lengths[at]);
             self.summary.v2.policies.get(pool)?.broken_rule(bundle, pools, stay, now_ms)
         });
+        // The numbers of a pool with a count come and go, so they stand for no room or seat.
+        let names_units = !matches!(bundle.choices[position].want, Want::Lowest(_));
+        let is_counted = || numbers.iter().any(|&pool| self.count_of(pool).is_some());
+        let broken = broken.or_else(|| (names_units && is_counted()).then_some(Reason::HasCapacity));
         let offer = bundle.offer_at(position);
         broken.or_else(|| self.unmet_consent(numbers.iter().copied().filter(|pool| !is_off_sale(pool)), offer, now_ms))
     }

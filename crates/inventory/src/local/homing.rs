@@ -2,6 +2,7 @@
 //!
 //! Those that were [pulled](crate::policy::pulled) go once they have been idle for some seconds. In a side that
 //! [has left](crate::state::partners) all units count as pulled, also closed ones and those of pools that aren't shared.
+//! All those of a pool that [owes units](crate::state::debts) go as soon as they can.
 //!
 //! In a long outage all go, and so do the unused parts of caps. Each pull would take a solo block, and those are limited,
 //! since the partner must execute them all to merge. No bundle can use the units here meanwhile.
@@ -31,13 +32,18 @@ impl Side {
         let leaves_list = self.summary.has_left && self.summary.rules.leavers_await_no_list();
         let awaits_list = self.summary.restoring.as_ref().is_some_and(|list| list.awaited.is_some() || !leaves_list);
         let can_leave = || self.summary.serves_pulls_to(self.base) && !awaits_list;
-        let leaving = self.summary.next_to_leave.map(|_| self.pools.time_ms);
+        let is_due = self.summary.next_to_leave.is_some() || self.summary.returns.need_block(self.is_solo);
+        let leaving = is_due.then_some(self.pools.time_ms);
         leaving.or(self.summary.pulled.next_look().map(|(due_ms, _)| due_ms)).filter(|_| can_leave())
     }
 
     /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools
     /// that it has changed.
     pub fn note_idle_units(&mut self, start: u64, has_settled: bool) {
+        has_settled.then(|| self.summary.returns.note_verdict());
+        if self.partition != self.base {
+            self.changed_debtors(start).into_iter().for_each(|pool| self.summary.returns.add(pool));
+        }
         if self.summary.pulled.is_empty() {
             return;
         }
@@ -61,6 +67,11 @@ impl Side {
     pub fn send_idle_units_home(&mut self, is_joint: bool) -> u64 {
         self.put_listed_units_away();
         let mut work = 0;
+        while work < STEP_WORK
+            && let Some(pool) = self.summary.returns.take_next()
+        {
+            work += POOL_WORK + self.return_free_units(pool);
+        }
         while work < STEP_WORK {
             let Some((due_ms, pool)) = self.summary.pulled.next_look().filter(|first| first.0 <= self.pools.time_ms)
             else {
@@ -86,6 +97,23 @@ impl Side {
             self.keep_pulled(pool, &all, look);
         }
         work as u64
+    }
+
+    /// Returns the work. The pool's debt may have been paid meanwhile.
+    fn return_free_units(&mut self, pool: u32) -> usize {
+        if !self.owes_units(pool) || self.summary.v2.withheld.contains(&pool) {
+            return 0;
+        }
+        let (releases, _) = self.pools.releases(pool, self.summary.unsettled_above(0).unwrap_or(self.block_start));
+        let (free, released) = (self.pools.free(pool).to_units(), releases.into_iter().map(|(_, run)| run).collect());
+        let ready = free.without(&released);
+        if ready != free {
+            self.summary.returns.await_verdict(pool);
+        }
+        let claims = self.send_home(pool, ready);
+        let PulledUnits { all, look } = self.summary.pulled.take(pool);
+        self.keep_pulled(pool, &all, look);
+        free.runs().len() + released.runs().len() + claims * CLAIM_WORK
     }
 
     /// In a side that has left: makes a look at all units of one more pool due. Returns the work, unless no pool remains.

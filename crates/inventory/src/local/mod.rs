@@ -2,6 +2,7 @@
 
 pub mod accusation;
 pub mod amends;
+pub mod capacity;
 pub mod homing;
 pub mod import;
 pub mod invitation;
@@ -18,7 +19,7 @@ pub mod validators;
 use std::ops::Range;
 
 use chimera_ops::codec::Var;
-use chimera_ops::{Business, Held, Remarks};
+use chimera_ops::{Business, Effect, Held, Remarks};
 use chimera_types::{Height, Network, PartitionId, ValidatorSet};
 
 use crate::state::book::Book;
@@ -46,6 +47,7 @@ pub struct Local<'a> {
 #[derive(Default)]
 pub struct Report {
     pub business: Business,
+    pub effect: Option<Effect>,
     pub holds: Vec<Held<Var>>,
     pub remarks: Remarks,
     pub is_put_off: bool,

@@ -85,7 +85,7 @@ impl Local<'_> {
         if let Some(&Sent { to, count }) = report.business.sent.iter().find(|sent| side.relays_to(sent.to)) {
             side.end_move(to, count);
         }
-        answer.verdict.business = Some(Box::new(report.business));
+        (answer.verdict.effect, answer.verdict.business) = (report.effect, Some(Box::new(report.business)));
         answer.holds.extend(report.holds);
         answer.others.extend(side.named_pools(body).into_iter().map(|pool| (side.ledger, Var(pool.into()))));
         if side.summary.rules.dates_outcomes() {
@@ -160,6 +160,7 @@ impl Local<'_> {
             }
             Body::SetRules(SetRulesBody { pools, rules }) => self.set_rules(pools, |_| rules.clone(), report),
             Body::ReopenListed(list) => self.close(&list.pools, &list.units, Closing::ReopenListed, report),
+            Body::SetCapacity(count) => self.set_capacity(count, report),
             Body::MergeRules(merge) => self.merge_rules(merge, report),
             Body::CreateWithRules(CreateWithRulesBody { pools, rules }) => {
                 self.create_with_rules(pools, rules.clone(), report)
@@ -201,7 +202,7 @@ impl Local<'_> {
             Item::Units(lot) if let Some(pool) = self.side.pools.find(&PoolDigest::of(&lot.pool)) => {
                 self.side.place_units(to, pool, lot)
             }
-            item => self.side.hold_back(to, &item).unwrap_or_else(|| self.side.send(to, &item)),
+            item => self.side.send_or_hold_back(to, &item),
         };
         let sent = &mut report.business.sent;
         sent.retain(|sent| sent.to != to);
@@ -282,6 +283,10 @@ impl Local<'_> {
             let issued = pool.and_then(|pool| side.pools.issued(pool));
             if !seen.insert(name) || issued.is_some_and(|issued| issued.intersects(units)) {
                 return Err(Reason::AlreadyStocked);
+            }
+            let room = |pool| Some((side.count_of(pool)?.units as usize).saturating_sub(side.pools.issued_count(pool)));
+            if pool.and_then(room).is_some_and(|room| room < units.len()) {
+                return Err(Reason::HasCapacity);
             }
         }
         for name in names {

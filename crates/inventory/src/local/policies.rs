@@ -7,7 +7,7 @@ use chimera_ops::{Lot, MergeRulesBody, PoolRules, Reason, Units};
 use crate::channels::Item;
 use crate::local::{Local, Report};
 use crate::policy::later_closures::{LaterClosures, edit_units};
-use crate::state::side::SideSummary;
+use crate::state::side::{Side, SideSummary};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Closing {
@@ -19,7 +19,7 @@ pub enum Closing {
 
 impl Local<'_> {
     /// The numbers of those of these pools that aren't retired. Another partition may have pruned the rest.
-    fn pools_on_sale(&mut self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
+    pub(super) fn pools_on_sale(&mut self, digests: &[PoolDigest]) -> Result<Vec<u32>, Reason> {
         let (side, mut pools) = (&mut *self.side, Vec::new());
         for digest in digests {
             match side.pools.find(digest) {
@@ -110,15 +110,23 @@ impl Local<'_> {
         digests
     }
 
-    /// `change` makes each pool's new rules of its earlier ones.
+    /// `change` makes each pool's new rules of its earlier ones. Its count stays.
     pub fn set_rules(
         &mut self,
         pools: &[PoolDigest],
         change: impl Fn(PoolRules) -> PoolRules,
         report: &mut Report,
     ) -> Result<(), Reason> {
-        for pool in self.pools_on_sale(pools)? {
-            let rules = change(self.side.summary.v2.policies.get_or_default(pool).rules);
+        let pools = self.pools_on_sale(pools)?;
+        let changed = |side: &Side, pool| {
+            let earlier = side.summary.v2.policies.get_or_default(pool).rules;
+            PoolRules { capacity: earlier.capacity, ..change(earlier) }
+        };
+        if pools.iter().any(|&pool| self.side.count_of(pool).is_some() && !changed(self.side, pool).shared) {
+            return Err(Reason::HasCapacity);
+        }
+        for pool in pools {
+            let rules = changed(self.side, pool);
             let told = self.side.prepare_for_rules(pool, rules.shared);
             self.deliver_to_all(told, Item::PoolRules(self.side.pools.name_text(pool), rules), report);
             self.side.new_round(pool).into_iter().for_each(|begin| self.announce(pool, begin, report));

@@ -28,6 +28,7 @@ pub mod recount;
 pub mod replays;
 pub mod restoring;
 pub mod retention;
+pub mod returns;
 pub mod revoked;
 pub mod rewinds;
 pub mod sealed;

@@ -3,6 +3,7 @@
 //! A closed unit stays among the pool's free ones, so moves, cancellations and merges need not know of closures. Only
 //! bookings and reads look here, and they don't while no pool has a policy.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::Arc;
@@ -61,6 +62,8 @@ pub struct Policies {
     caps: usize,
     /// How many are shared.
     shared: usize,
+    /// How many owe units.
+    debts: usize,
     /// The pools whose policies this block has set.
     changed: Arc<Vec<u32>>,
     /// The bytes of the policies that it has replaced, which its parent keeps.
@@ -91,9 +94,15 @@ impl Policy {
             .or(overlong)
     }
 
-    /// The work of hiding the closed units from a booking, if the pool's free ones have this many runs.
+    /// The units that no booking or pull may take.
+    #[inline]
+    pub fn barred(&self) -> Cow<'_, Units> {
+        if self.rules.owes_units() { Cow::Owned(Units::every()) } else { Cow::Borrowed(&self.closed) }
+    }
+
+    /// The work of hiding those from a booking, if the pool's free ones have this many runs.
     pub fn work(&self, fragments: usize) -> u64 {
-        let pass = if self.closed.is_empty() { 0 } else { self.closed.runs().len() + fragments.min(LISTED_RUNS_MAX) };
+        let pass = if self.barred().is_empty() { 0 } else { self.closed.runs().len() + fragments.min(LISTED_RUNS_MAX) };
         1 + (pass / (2 * RUNS_PER_WORK)) as u64
     }
 
@@ -157,6 +166,8 @@ impl Policies {
         self.caps = self.caps + policy.caps() - self.get(pool).map_or(0, Policy::caps);
         self.shared += usize::from(policy.rules.shared);
         self.shared -= usize::from(self.get(pool).is_some_and(|old| old.rules.shared));
+        self.debts += usize::from(policy.rules.owes_units());
+        self.debts -= usize::from(self.get(pool).is_some_and(|old| old.rules.owes_units()));
         Arc::make_mut(&mut self.changed).push(pool);
         let policy = Some(policy).filter(|policy| *policy != Policy::default());
         self.bytes += policy.as_ref().map_or(0, Policy::bytes);
@@ -184,6 +195,11 @@ impl Policies {
         pools.into_iter().map(|pool| (pool, self.get_or_default(pool))).collect()
     }
 
+    /// Those pools alone, some perhaps twice.
+    pub fn changed(&self) -> impl Iterator<Item = u32> {
+        self.changed.iter().copied()
+    }
+
     pub fn begin_block(&mut self) {
         if !self.changed.is_empty() {
             (self.changed, self.replaced) = Default::default();
@@ -197,6 +213,10 @@ impl Policies {
     #[inline]
     pub fn has_caps(&self) -> bool {
         self.caps > 0
+    }
+
+    pub fn has_debts(&self) -> bool {
+        self.debts > 0
     }
 
     pub fn has_shared(&self) -> bool {

@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use chimera_ops::limits::POOL_NAME_BYTES_MAX;
 use chimera_ops::wire::PoolDigest;
-use chimera_ops::{PoolRules, Run, Units};
+use chimera_ops::{Capacity, PoolRules, Run, Units};
 use chimera_types::{Piece, Rules};
 use memchr::memmem::Finder;
 use smallvec::SmallVec;
@@ -45,11 +45,12 @@ pub struct PoolView {
     /// Empty once the pool is retired.
     pub free: Units,
     pub booked: Units,
-    /// Touched by a block that awaits its verdict.
+    /// Touched by a block that awaits its verdict, or free while the pool owes units.
     pub pending: Units,
     /// Neither booked nor for sale.
     pub closed: Units,
     pub rules: PoolRules,
+    pub capacity: Option<Capacity>,
     pub retired: bool,
     /// The side may have missed changes of the closures and rules, so only those of the base chain count.
     pub is_stale: bool,
@@ -215,6 +216,10 @@ impl Pools {
 
     pub fn issued(&self, number: u32) -> Option<Cow<'_, UnitSet>> {
         self.table.issued.as_ref().map(|issued| issued.get(number))
+    }
+
+    pub fn issued_count(&self, number: u32) -> usize {
+        self.issued(number).map_or(0, |issued| issued.count())
     }
 
     pub fn retired_ms(&self, number: u32) -> Option<u64> {

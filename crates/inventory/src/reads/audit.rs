@@ -15,6 +15,7 @@ use crate::local::amends::Moves;
 use crate::local::recovery::{Approved, Repair};
 use crate::policy::mending::Retelling;
 use crate::policy::policies::{Policy, covering};
+use crate::pools::change::Change;
 use crate::reads::census::{Census, Holding};
 use crate::reads::policy_audit::PolicyAudit;
 
@@ -366,6 +367,20 @@ impl Inventory {
         }
         let lots =
             kept.into_iter().map(|(pool, units)| Lot { pool: side.state.pools.name_text(pool), units }).collect();
+        side.rest();
+        lots
+    }
+
+    /// The units that an executed block of a base chain has stocked for the sake of counts, or with `false` withdrawn, in order.
+    pub fn matched_to_counts(&mut self, ledger: LedgerId, block: Hash) -> Vec<(Lot, bool)> {
+        let Some(side) = self.slot(ledger).map(|slot| &mut self.sides[slot]) else { return Vec::new() };
+        let matched = side.mark(&block).map(|mark| mark.summary.matched.clone()).unwrap_or_default();
+        if matched.is_empty() || !side.seek(block) {
+            return Vec::new();
+        }
+        let named =
+            |(pool, change, units)| (Lot { pool: side.state.pools.name_text(pool), units }, change == Change::Arrive);
+        let lots = matched.into_iter().map(named).collect();
         side.rest();
         lots
     }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use chimera_ops::codec::Var;
 use chimera_ops::limits::PAGE_DEFAULT;
 use chimera_ops::wire::{Key, PoolDigest};
-use chimera_ops::{Author, PoolCounts, Search, Units};
+use chimera_ops::{Author, PoolCounts, PoolRules, Search, Units};
 use chimera_types::{Epoch, Hash, Height, Identity, LedgerId, PartitionId, SetId, ValidatorSet};
 use memchr::memmem::Finder;
 
@@ -304,7 +304,11 @@ impl PoolView {
         let unbooked =
             if self.closed.is_empty() { std::mem::take(&mut self.free) } else { self.free.union(&self.closed) };
         (self.free, self.closed) = (unbooked.without(closed), unbooked.intersection(closed));
-        (self.rules, self.is_stale) = (rules.clone(), false);
+        if rules.owes_units() {
+            self.pending = self.pending.union(&std::mem::take(&mut self.free));
+        }
+        (self.rules, self.capacity) = (PoolRules { capacity: None, ..rules.clone() }, rules.count());
+        self.is_stale = false;
     }
 }
 
@@ -320,9 +324,9 @@ fn page(pools: impl Iterator<Item = (String, Option<PoolView>)>, limit: usize) -
             runs += view.free.runs().len() + view.booked.runs().len();
             let [free, booked, pending, closed] =
                 [view.free, view.booked, view.pending, view.closed].map(|units| units.len() as u32);
-            let (pool, shared, elsewhere, rules) = (name.clone(), false, BTreeMap::new(), None);
-            let mut counts = PoolCounts { pool, free, booked, pending, closed, shared, elsewhere, rules };
-            counts.show_rules(view.rules);
+            let (pool, shared, elsewhere, rules, capacity) = (name.clone(), false, BTreeMap::new(), None, None);
+            let mut counts = PoolCounts { pool, free, booked, pending, closed, shared, elsewhere, rules, capacity };
+            counts.show_rules(view.rules, view.capacity);
             page.pools.push(counts);
         }
         last = name;

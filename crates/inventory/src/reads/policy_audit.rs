@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use chimera_ops::Units;
+use chimera_ops::{PoolRules, Units};
 use chimera_types::{Hash, PartitionId, encode};
 
 use crate::channels::Item;
@@ -95,7 +95,11 @@ impl<'a> PolicyAudit<'a> {
                 closed = closed.union(&other.closed.without(&remembered.closed));
             }
         }
-        Policy { closed: policy.closed_after(&closed, true).unwrap_or_else(Units::every), rules: policy.rules.clone() }
+        // Their versions tell which count is the latest.
+        let counts = knowing().map(|(_, other)| other).chain([policy]).filter_map(|one| one.rules.capacity);
+        let mut rules = PoolRules { capacity: counts.max_by_key(|count| count.version), ..policy.rules.clone() };
+        rules.shared |= rules.count().is_some();
+        Policy { closed: policy.closed_after(&closed, true).unwrap_or_else(Units::every), rules }
     }
 
     /// Each side's amends, in about `room` bytes, and how many pools and orders didn't fit. `dropped` are the partitions to

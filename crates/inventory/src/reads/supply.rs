@@ -113,7 +113,7 @@ impl Inventory {
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
                 if let Some(old) = replaced.get(&(side.ledger, pool)).filter(|_| !side.pools.get(pool).is_retired()) {
-                    let open = policy.map_or(old.clone(), |policy| old.without(&policy.closed));
+                    let open = policy.map_or(old.clone(), |policy| old.without(&policy.barred()));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }
                 numbers.push(pool);
@@ -248,7 +248,9 @@ impl Inventory {
         }
         let latest = side.summary.v2.policies.get_or_default(pool).closed;
         let closed = self.decided_policy(side, pool).map(|decided| decided.closed.intersection(&latest));
-        view.free.union(&view.pending).without(&closed.unwrap_or_default())
+        // An undecided block may have brought some. Those that aren't owed will be for sale again.
+        let returning = if side.owes_units(pool) { side.pools.free(pool).to_units() } else { Units::default() };
+        view.free.union(&view.pending).union(&returning).without(&closed.unwrap_or_default())
     }
 
     fn decided_policy(&self, side: &Side, pool: u32) -> Option<&Policy> {

@@ -101,12 +101,17 @@ impl Side {
         self.summary.v2.pulls.urgent_sends += 1;
     }
 
+    /// Like [`Side::send`], for an item that the base chain has yet to apply.
+    pub fn send_or_hold_back(&mut self, side: PartitionId, item: &Item) -> u64 {
+        self.hold_back(side, item).unwrap_or_else(|| self.send(side, item))
+    }
+
     /// Keeps an operator's item, which the base chain has yet to apply, from a hushed side, and returns the count of transfers
     /// so far. It counts as having arrived with those, so changes still come into force in their order.
     ///
     /// A solo side still sends units home and answers the rounds of caps. What bears on those goes there, behind all that
     /// it has missed of the pool.
-    pub fn hold_back(&mut self, side: PartitionId, item: &Item) -> Option<u64> {
+    fn hold_back(&mut self, side: PartitionId, item: &Item) -> Option<u64> {
         let hearing = *self.summary.held_back.sides.get(&side)?;
         let pool = self.pools.find(&match item {
             Item::Close(Lot { pool: name, .. }, _) | Item::PoolRules(name, _) | Item::Retire(name) => {

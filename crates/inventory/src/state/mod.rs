@@ -2,6 +2,7 @@
 
 pub mod book;
 pub mod deadlines;
+pub mod debts;
 pub mod events;
 pub mod fences;
 pub mod handovers;

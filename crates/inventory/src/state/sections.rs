@@ -45,6 +45,7 @@ pub const SIDE: Layout<SideSummary> = sections! {
     "pulled" => pulled,
     "replays" => replays,
     "restoring" => restoring,
+    "returns" => returns,
     "revoked" => revoked,
     "sent_orders" => v2.orders.sent,
 };

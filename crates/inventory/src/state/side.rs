@@ -34,10 +34,12 @@ use crate::policy::quotas::Quotas;
 use crate::policy::replays::Replays;
 use crate::policy::restoring::Restoring;
 use crate::policy::retention::{Clearing, Pass, Sweep};
+use crate::policy::returns::Returns;
 use crate::policy::revoked::Revoked;
 use crate::policy::rewinds::{Beginning, Pauses, Rewinds, Tails};
 use crate::policy::sealed::{PrivatePools, Seals};
 use crate::policy::siblings::Siblings;
+use crate::pools::change::Change;
 use crate::pools::{Pools, PoolsMark, PoolsStash};
 use crate::records::format::Pruned;
 use crate::records::{Records, RecordsMark, RecordsStash};
@@ -105,6 +107,8 @@ pub struct SideSummary {
     pub openings: Openings,
     /// On a base chain, the units that the last block has kept, and not [passed on](crate::state::relay).
     pub kept: Vec<(u32, Units)>,
+    /// On a base chain, what the last block has had arrive or leave for the sake of [counts](crate::state::debts), in order.
+    pub matched: Vec<(u32, Change, Units)>,
     /// On a base chain, those that it is [welcoming](crate::state::welcome), each with the next pool to tell it of.
     pub newcomers: BTreeMap<PartitionId, u32>,
     /// Of the operator's keys.
@@ -123,6 +127,7 @@ pub struct SideSummary {
     /// How many sides a base chain has opened by [invitation](crate::local::invitation).
     pub invited_sides: u32,
     pub pulled: Pulled,
+    pub returns: Returns,
     /// See [`crate::state::partners`].
     pub has_left: bool,
     /// The first pool whose units have yet to set out for home, since the side has left.
@@ -229,6 +234,7 @@ impl Side {
             holders: Holders::default(),
             openings: Openings::default(),
             kept: Vec::new(),
+            matched: Vec::new(),
             newcomers: BTreeMap::new(),
             sweep: Sweep::default(),
             solo_work: 0,
@@ -240,6 +246,7 @@ impl Side {
             held_back: HeldBack::default(),
             invited_sides: 0,
             pulled: Pulled::default(),
+            returns: Returns::default(),
             has_left: false,
             next_to_leave: None,
             runs_sent_home: 0,

@@ -26,7 +26,7 @@ impl Side {
             return UnitSet::default();
         }
         let (free, policy) = (self.pools.free(pool), self.summary.v2.policies.get(pool));
-        policy.and_then(|policy| free.without(&policy.closed)).map_or_else(|| free.into_owned(), |(open, _)| open)
+        policy.and_then(|policy| free.without(&policy.barred())).map_or_else(|| free.into_owned(), |(open, _)| open)
     }
 
     pub fn shared_units(&self, pool: u32) -> Option<Units> {

@@ -9,6 +9,7 @@ mod authority;
 mod back_office;
 mod booking;
 mod by_pool;
+mod capacity;
 mod capping;
 mod certificates;
 mod changing;

@@ -24,6 +24,7 @@ mod retire;
 mod revoke;
 mod rotate_operator;
 mod search;
+mod set_capacity;
 mod set_rules;
 mod set_validators;
 mod statement;
@@ -40,7 +41,7 @@ pub use self::traits::{Pools, Reach, Role};
 pub use self::{
     admit_account::*, allow_partners::*, amend::*, approve::*, attest::*, book::*, cancel::*, check::*, close::*,
     extend::*, feed::*, leave_partner::*, limit_account::*, list_bookings::*, move_units::*, read_account::*,
-    read_booking::*, read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_rules::*,
+    read_booking::*, read_pool::*, retire::*, revoke::*, rotate_operator::*, search::*, set_capacity::*, set_rules::*,
     set_validators::*, statement::*, stock::*, suspend_account::*, upgrade::*, withdraw::*,
 };
 
@@ -75,6 +76,7 @@ table::operations! {
         32 "attest" Attest(Attest) by Either => [42 Attest(AttestBody)];
         33 "extend" Extend(ExtendHold) by Account => [43 Extend(ExtendBody)];
         34 "statement" Statement(DrawStatement) by Either => [44 Statement(StatementBody)];
+        37 "set_capacity" SetCapacity(SetCapacity) by Operator => [48 SetCapacity(SetCapacityBody)];
     }
     // What has a wire form, but no JSON.
     internal {

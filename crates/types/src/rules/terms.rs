@@ -1,8 +1,13 @@
-//! What [`Rules::V5`] changes about a supplier's terms after the sale.
+//! What [`Rules::V5`] and later ones change about a supplier's terms.
 
 use crate::Rules;
 
 impl Rules {
+    /// Whether a pool can have a count, from `set_capacity`. Before, such a batch was invalid.
+    pub fn counts_pools(self) -> bool {
+        self >= Rules::V6
+    }
+
     /// Each ledger has its own allowance of a booking's amendments. Before, a partner could use up all of them.
     pub fn counts_amendments_by_ledger(self) -> bool {
         self >= Rules::V5

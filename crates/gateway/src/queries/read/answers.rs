@@ -39,7 +39,7 @@ impl Read {
     fn show(&self, state: View, at: Moment, source: Source, is_plain: bool, view: ReadView) -> (Answer, bool) {
         match (&self.subject, self.side) {
             (Subject::Pool { digest, counts }, Some(ledger)) => {
-                let PoolView { free, booked, pending, closed, rules, is_stale, .. } =
+                let PoolView { free, booked, pending, closed, rules, capacity, is_stale, .. } =
                     view.replica.app().read_pool_by_digest(at, ledger, digest);
                 let (awaits_verdict, units) = (!pending.is_empty(), [free, booked, pending]);
                 let rules = Some(rules).filter(|rules| *rules != PoolRules::default());
@@ -51,7 +51,7 @@ impl Read {
                 let [free, booked, pending] = units.map(tally).map(Some);
                 let closed = (!closed.is_empty()).then(|| tally(closed));
                 (
-                    Outcome { free, booked, pending, closed, rules, ..source.outcome(view.network) }.into(),
+                    Outcome { free, booked, pending, closed, rules, capacity, ..source.outcome(view.network) }.into(),
                     awaits_verdict,
                 )
             }

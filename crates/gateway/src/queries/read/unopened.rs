@@ -169,8 +169,8 @@ impl Read {
 /// A page of the pools that a search names, and the cursor of the next.
 fn empty_pools(search: &Search) -> (Vec<PoolCounts>, Option<String>) {
     let empty = |pool: &String| {
-        let (free, booked, pending, closed, shared, elsewhere, rules) = Default::default();
-        PoolCounts { pool: pool.clone(), free, booked, pending, closed, shared, elsewhere, rules }
+        let (free, booked, pending, closed, shared, elsewhere, rules, capacity) = Default::default();
+        PoolCounts { pool: pool.clone(), free, booked, pending, closed, shared, elsewhere, rules, capacity }
     };
     let names = BTreeSet::from_iter(search.pools.iter().filter(|&name| Some(name) > search.cursor.as_ref()));
     let page = Vec::from_iter(names.iter().copied().take(search.limit.unwrap_or(PAGE_DEFAULT) as usize).map(empty));
