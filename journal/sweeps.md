@@ -66,7 +66,7 @@ The aims were 1 s, 5 s after a restart of all, 30 s for each event, and 20 s for
 
 ## Padded twice
 
-Later runs gave other figures. After a restart of all processes with 2,000 partitions, `apart` waited at most 3.7, 3.6 and 3.3 s, and all was over after 27 to 31 s. Nothing was changed for that, and the run with 19 s didn't come back.
+Later runs gave other figures. After a restart of all processes with 2,000 partitions, `apart` waited at most 3.7, 3.6 and 3.3 s, and all was over after 27 to 31 s. Nothing was changed for that. A fourth run gave 7.3 s, and only that one had calls for another leader because blocks were too old, as the run with 19 s had. So the aim of 5 s is missed when that happens, and why those blocks get old is still not traced.
 
 After a lost disk, three partitions in four had grown by 130 blocks or more, and hardly any by between 70 and 130. The third guess above was wrong, since the validator's refusals showed that it had rejoined all ledgers before the second window ended. Its one worker is full, so it sees its marker late and repeats it. The leader ordered the repeat and padded again, which made the validator later still.
 
@@ -87,7 +87,7 @@ These are runs of `benchmarks/many-partitions --partitions 500 disk`, with the p
 | | 34,082 | 40 | 91 | 2.4 | 50 |
 | | 34,095 | 27 | 74 | 1.3 | 1,606 |
 
-The aim of 20 s is still missed. The returning validator's worker sets the pace, and about half of its time is BLS, since it verifies every decision and opening. Nearly all calls in the last row were for a missing verdict, which isn't traced.
+The aim of 20 s is still missed. The returning validator's worker sets the pace, and two fifths of its time is BLS, since it verifies every decision and opening. Nearly all calls in the last row were for a missing verdict, which isn't traced.
 
 ## The wrong guesses
 

@@ -16,7 +16,7 @@
 
 ## What it gains
 
-The set-up is that of [the round of reads](one-round-of-reads.md#what-it-gains), so times are inflated and each is the mean of one run. Both columns after the first are of debug builds with `opt-level = 1`, and already have that round. One later run at 2,000 partitions, of a debug build on unpinned cores, gave 4.2 ms for a `local` lookup, 80 for a `latest` one, 8.5 for a `local` page, 60 for a `latest` one, 35 for the first 100 changes and 600 for the first 1,024. Twenty pages had all 2,000 bookings once. An optimized build has yet to be measured.
+The set-up is that of [the round of reads](one-round-of-reads.md#what-it-gains), so times are inflated and each is the mean of one run. Both columns after the first are of debug builds with `opt-level = 1`, and already have that round. One later run at 2,000 partitions, of a debug build on unpinned cores, gave 4.2 ms for a `local` lookup, 80 for a `latest` one, 8.5 for a `local` page, 60 for a `latest` one, 35 for the first 100 changes and 600 for the first 1,024. Twenty pages had all 2,000 bookings once.
 
 | A gateway's CPU in ms, and its wake-ups | 0.5.0, optimized, 2,000 partitions | Without synopses, 4 | With them, 300 |
 |---|--:|--:|--:|
@@ -28,8 +28,37 @@ The set-up is that of [the round of reads](one-round-of-reads.md#what-it-gains),
 
 Each network also had 24 base chains. At 300 partitions, three pages of 100 had every booking once.
 
+## One index for the process
+
+An optimized build showed that the synopses had removed the visits, and left about 1 µs for each partition. A lookup locked each route and probed its set of keys, all of them cache misses, and listed the partitions five times. A followed feed did that at each of anybody's blocks. In a `latest` read, half of the time went to finding each answer's seat and weights through four pointers.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| Keys | A set for each partition, as above | A miss for each, and a large set stalls its worker when it doubles. | One tree of tags, each with the *edition* that added it |
+| Taking keys out | At once, when a snapshot or pruning ends an edition | That may be millions under the lock. | Each new key sweeps four, while over a quarter are of ended editions. |
+| The partitions with nothing to say | Keep only the exceptions | Each request would have to know which ones came after it began. | Each keeps its fate in a flat list, and the index answers for 128 at a time. |
+| A cursor | Add a gateway's own sequence number | Its text must be read and written anyway, since it has to resume elsewhere. | It is unchanged. |
+| A follower's base chains | Visit each for every page | Between two probes a visit tells nothing new. | A synopsis says when the next probe is due. |
+
+The index is made from committed records alone, and is never saved. A key takes 8 bytes and the tree's slack, and a synopsis about 130 for each party.
+
+These are a gateway's CPU in ms, with the profile `quick` on six cores that compilers also used, at a load average of 130 to 210. The two builds took turns as the gateway of one idle network of `benchmarks/many-partitions`, three times at 2,000 partitions and once at 500.
+
+| | 500, before | After | 2,000, before | After | Aim |
+|---|--:|--:|--:|--:|--:|
+| A `local` lookup by key | 0.4 | 0.3 | 1.9, 1.5, 1.1 | 0.7, 0.6, 0.5 | 2 |
+| A `latest` one | 11 | 8 | 51, 48, 39 | 31, 29, 27 | 30 |
+| A `local` page with no news | 0.8 | 0.6 | 3.6, 3.6, 3.6 | 2.3, 2.4, 1.6 | 2 |
+| A `latest` one | 10 | 7 | 52, 51, 42 | 30, 31, 27 | |
+| A followed page that waits 200 ms in vain | 4.4 | 0.4 | 11, 7, 12 | 3.5, 5.0, 3.0 | |
+| The first 100 changes, from 100 partitions | 15 | 15 | 20, 21, 16 | 14, 16, 14 | |
+
+The index alone, with ids compared as one number, took a `local` lookup from 1.9 to 0.7 and a page from 3.2 to 2.1, and left the `latest` reads at 41 to 48. The flat table of seats is what gained there.
+
+With the bystanders' fifteen bookings a second, the script's step `reads` gave 0.6 and 25 for the lookups, 2.4 and 30 for the pages, and 10 for a followed page with a change.
+
 ## What is left
 
-- A request still goes through a list of all partitions, and parses and prints a cursor with a position for each.
-- A followed page that has to wait visits each base chain, to learn whether its quorum answers. A follower's next page could go on from the last one's look.
+- All of these still grow with the partitions. A page parses its cursor twice and prints it once, which is about half of its cost, and a `latest` read counts five answers for each partition.
+- Each partition that has news costs a visit of 0.15 ms, and twice that for a `latest` page. So a first page of 1,024 changes from as many partitions takes 300 ms.
 - A start reads each record once more, to make the tags.
