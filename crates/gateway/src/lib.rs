@@ -13,6 +13,7 @@
 //! | `hindrances`, `succession` | whether a new validator set would have a running quorum, for `http` and the commands |
 //! | `shared`, `troubles` | the network, keys, draining and health, which all threads share |
 //! | `view` | how the API reads one partition, at a validator or a follower |
+//! | `holders` | which of a pool's holders a request must visit |
 //! | `batcher` | one key's writes in a partition, from signed batches to certificates |
 //! | `queries` | read barriers, and the reads and feeds that wait |
 //! | `workflows`, `pulls` | operations that visit several partitions, such as a search, a move's arrival or a booking that pulls units |
@@ -39,6 +40,7 @@ mod troubles;
 mod view;
 
 mod batcher;
+mod holders;
 mod queries;
 
 mod pulls;

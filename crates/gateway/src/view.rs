@@ -80,10 +80,14 @@ impl<'a> ReadView<'a> {
         self.replica.app().peers(ledger).any(|peer| !self.network.knows(peer))
     }
 
-    /// Whether this is a base chain, and one such partition is a listed one.
-    pub fn lacks_addition(self) -> bool {
-        let [ledger] = *self.ledgers() else { return false };
+    /// Whether one such partition is a listed one.
+    pub fn lacks_listed_peer(self, ledger: LedgerId) -> bool {
         self.replica.app().listed_peers(ledger).any(|peer| !self.network.knows(peer))
+    }
+
+    /// The same, if this is a base chain.
+    pub fn lacks_addition(self) -> bool {
+        matches!(*self.ledgers(), [ledger] if self.lacks_listed_peer(ledger))
     }
 
     /// A number for the partition's opening, if it has one and this replica knows it. A recovery raises its ledger's epoch, so

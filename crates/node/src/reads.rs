@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use chimera_consensus::{Now, Reads, Row};
 use chimera_net::{Endpoint, Event, Trunk, Waker};
-use chimera_types::{Height, Identity, PartitionId, encode};
+use chimera_types::{Height, Identity, LedgerId, PartitionId, encode};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::launcher::Launcher;
@@ -23,12 +23,28 @@ pub(crate) struct SharedReads {
 /// A linearizable read of many partitions, for which none of their replicas is woken.
 pub struct Confirmation {
     shared: Arc<SharedReads>,
-    read: u64,
+    read: Read,
     partitions: Arc<[PartitionId]>,
 }
 
+#[derive(Clone, Copy)]
+struct Read {
+    id: u64,
+    /// Its word will do, without its partners'.
+    ledger: Option<LedgerId>,
+}
+
+impl Read {
+    fn height(self, reads: &Reads, partition: PartitionId) -> Option<Height> {
+        match self.ledger {
+            Some(ledger) => reads.confirmed_by(ledger, partition, self.id),
+            None => reads.confirmed(partition, self.id),
+        }
+    }
+}
+
 struct Waiter {
-    read: u64,
+    read: Read,
     partitions: Arc<[PartitionId]>,
     /// So many of the first are confirmed.
     count: usize,
@@ -39,7 +55,7 @@ impl Confirmation {
     /// For each partition that all of its ledgers have confirmed by now, a height that includes all that they had decided.
     pub fn heights(&self) -> Vec<(PartitionId, Option<Height>)> {
         let reads = self.shared.reads.lock();
-        self.partitions.iter().map(|&partition| (partition, reads.confirmed(partition, self.read))).collect()
+        self.partitions.iter().map(|&partition| (partition, self.read.height(&reads, partition))).collect()
     }
 }
 
@@ -52,8 +68,18 @@ impl Drop for Confirmation {
 impl<R> Handle<R> {
     /// Begins such a read. `on_done` must not block, and is called once all are confirmed.
     pub fn confirm(&self, partitions: Vec<PartitionId>, on_done: impl FnOnce() + Send + 'static) -> Confirmation {
+        self.confirm_by(None, partitions, on_done)
+    }
+
+    /// The same, by the word of one of their ledgers, or for `None` of all.
+    pub fn confirm_by(
+        &self,
+        ledger: Option<LedgerId>,
+        partitions: Vec<PartitionId>,
+        on_done: impl FnOnce() + Send + 'static,
+    ) -> Confirmation {
         let (shared, partitions) = (self.0.reads.clone(), Arc::<[_]>::from(partitions));
-        let read = shared.reads.lock().begin(&partitions, shared.started.elapsed());
+        let read = Read { id: shared.reads.lock().begin(&partitions, shared.started.elapsed()), ledger };
         shared.waiters.lock().push(Waiter {
             read,
             partitions: partitions.clone(),
@@ -83,7 +109,7 @@ impl SharedReads {
 
     fn tell_waiters(&self, reads: &Reads) {
         let is_done = |Waiter { read, partitions, count, .. }: &mut Waiter| {
-            *count += partitions[*count..].iter().take_while(|&&id| reads.confirmed(id, *read).is_some()).count();
+            *count += partitions[*count..].iter().take_while(|&&id| read.height(reads, id).is_some()).count();
             *count == partitions.len()
         };
         self.waiters.lock().extract_if(.., is_done).for_each(|waiter| (waiter.on_done)());

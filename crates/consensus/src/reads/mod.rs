@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chimera_types::{Application, Disk, Height, Identity, PartitionId};
+use chimera_types::{Application, Disk, Height, Identity, LedgerId, PartitionId};
 
 use self::inquiry::Inquiry;
 pub use self::row::Row;
@@ -152,6 +152,13 @@ impl Reads {
         heights
             .map(|(slot, heights)| heights.decided.filter(|_| inquiry.is_fresh(slot, read)))
             .try_fold(0, |most, height| Some(most.max(height?)))
+    }
+
+    /// The same by one ledger's word.
+    pub fn confirmed_by(&self, ledger: LedgerId, id: PartitionId, read: u64) -> Option<Height> {
+        let (inquiry, row) = self.inquiries.get(&id).zip(self.table.row(id))?;
+        let slot = row.roster.placement.committee.sets().iter().position(|set| set.id.ledger == ledger)?;
+        row.heights.get(slot)?.decided.filter(|_| inquiry.is_fresh(slot, read))
     }
 
     /// The process no longer runs a partition.

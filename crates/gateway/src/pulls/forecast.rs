@@ -43,7 +43,7 @@ impl PullTask {
             self.advice().held = Some(held_elsewhere(&counted));
             // If it has to wait, it counts again.
             (self.pulling().holdings, self.pulling().forecast) = (counted, Some(Holdings::new()));
-            self.refuse_unless_in_doubt(own.to_vec(), pullable, context);
+            self.refuse_unless_in_doubt(own.to_vec(), pullable, peers, context);
             self.pulling().holdings.clear();
             return None;
         }

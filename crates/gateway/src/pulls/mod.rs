@@ -12,6 +12,8 @@ mod first_use;
 mod forecast;
 mod gains;
 mod introducing;
+mod listing;
+mod mapping;
 mod order;
 mod promises;
 mod quick;
@@ -69,6 +71,7 @@ pub struct Pulls {
     promises: Promises,
     declarer: declaring::Declarer,
     introducer: introducing::Introducer,
+    mapper: mapping::Mapper,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     waiting: Vec<Box<PullTask>>,
     due: Agenda<Box<PullTask>, Newcomer>,
@@ -79,7 +82,8 @@ pub struct Pulls {
     /// Something has happened that a task may wait for.
     has_news: bool,
     next_review_ms: u64,
-    forwarded: Vec<(PartitionId, Box<PullTask>)>,
+    #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
+    forwarded: BTreeMap<PartitionId, Vec<Box<PullTask>>>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
     ready: Vec<Box<Write>>,
     unadmitted: Vec<Write>,
@@ -118,7 +122,8 @@ impl Pulls {
         };
         let all =
             |is_operator| network.ledgers_of(partition).iter().filter_map(|&own| sender(own, is_operator)).collect();
-        Pulls { senders: [false, true].map(all), ..Pulls::default() }
+        let mapper = mapping::Mapper::new(shared, partition, &network.ledgers_of(partition));
+        Pulls { senders: [false, true].map(all), mapper, ..Pulls::default() }
     }
 
     /// Gives a new write back at once, unless it may be able to pull the units that it lacks, or must open its partition.
@@ -205,7 +210,7 @@ impl Pulls {
         }
         match progress {
             Progress::Wait => self.waiting.push(task),
-            Progress::Forward(partition) => self.forwarded.push((partition, task)),
+            Progress::Forward(partition) => self.forwarded.entry(partition).or_default().push(task),
             Progress::Book => {
                 task.write.permit.resume();
                 self.ready.push(task.write)
@@ -216,7 +221,8 @@ impl Pulls {
         }
     }
 
-    pub fn observe(&mut self, output: &Output, context: &Context) {
+    pub fn observe(&mut self, output: &Output, context: &mut Context) {
+        self.mapper.follow_blocks(context);
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.observe(output, context));
         self.gains.observe(output, context.replica.app());
         self.has_news |=
@@ -224,6 +230,7 @@ impl Pulls {
     }
 
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
+        self.has_news |= self.mapper.turn(context);
         let is_time = context.now_ms >= self.next_review_ms;
         if std::mem::take(&mut self.has_news) || is_time {
             self.waiting.drain(..).for_each(|mut task| self.due.push(task.rank(), task));
@@ -287,20 +294,20 @@ impl Pulls {
 
     /// Removes the tasks that go on in one partition, if any do.
     pub fn take_forwarded(&mut self) -> Option<(PartitionId, impl Iterator<Item = Box<PullTask>>)> {
-        let &(partition, _) = self.forwarded.first()?;
-        Some((partition, self.forwarded.extract_if(.., move |(to, _)| *to == partition).map(|(_, task)| task)))
+        self.forwarded.pop_first().map(|(partition, tasks)| (partition, tasks.into_iter()))
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
         let review =
             if !self.due.is_empty() { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
-        self.senders.iter().flat_map(BTreeMap::values).filter_map(Sender::deadline_ms).chain(review).min()
+        let senders = self.senders.iter().flat_map(BTreeMap::values).filter_map(Sender::deadline_ms);
+        senders.chain(review).chain(self.mapper.deadline_ms()).min()
     }
 
     /// The writes that are still here once the partition has stopped, each with its own partition.
     pub fn into_writes(self, here: PartitionId) -> impl Iterator<Item = (PartitionId, Box<Write>)> {
         let (due, newcomers) = self.due.into_parts();
-        let tasks = due.chain(self.waiting).chain(self.forwarded.into_iter().map(|(_, task)| task));
+        let tasks = due.chain(self.waiting).chain(self.forwarded.into_values().flatten());
         let own = newcomers.into_iter().map(|newcomer| newcomer.write).chain(self.ready);
         tasks.map(|task| (task.home, task.write)).chain(own.map(move |write| (here, write)))
     }

@@ -69,7 +69,7 @@ impl PullTask {
                 if self.fetch_policies(|_| true, context)
                     || (forecast.is_some()
                         && self.counts_first((&earlier, pullable), (&counted, &headrooms), peers, context))
-                    || self.prove_lack((earlier, &headrooms), pullable, context).is_none()
+                    || self.prove_lack((earlier, &headrooms), pullable, peers, context).is_none()
                 {
                     return false;
                 }

@@ -55,7 +55,10 @@ impl PullTask {
             }
         }
         let mut sources = self.begin_round(capped.keys().copied(), Closure::InEffect, peers, context);
-        capped.keys().for_each(|&ledger| self.add_closed_openings(ledger, peers, context));
+        for &ledger in capped.keys() {
+            sources.extend(self.add_openings((ledger, peers.all(ledger)), peers, context));
+            self.add_closed_openings(ledger, peers, context);
+        }
         let asked = capped.iter().flat_map(|(&ledger, pools)| pools.iter().map(move |&(pool, _)| (ledger, pool)));
         self.round.holdings.extend(asked.map(|pool| (pool, Holding::default())));
         let own = Vec::from_iter(capped.keys().map(|&ledger| (self.home, ledger)));

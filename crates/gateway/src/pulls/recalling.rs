@@ -80,7 +80,7 @@ impl PullTask {
     }
 
     /// At home: each with its position.
-    fn shared_pools(&mut self, ledger: LedgerId, context: &Context) -> Vec<(usize, PoolDigest)> {
+    pub(super) fn shared_pools(&mut self, ledger: LedgerId, context: &Context) -> Vec<(usize, PoolDigest)> {
         let bundle = &*self.bundle();
         let digest = |at: usize| if let PoolRef::Digest(pool) = bundle.pools[at] { Some((at, pool)) } else { None };
         context.replica.app().shared_pools(bundle, ledger).into_iter().filter_map(digest).collect()

@@ -12,7 +12,7 @@ use chimera_types::{Height, LedgerId, PartitionId, Transit, ValidatorSet};
 use super::gains::Watch;
 use super::promises::Promise;
 use super::sender::Ticket;
-use crate::shared::Ruling;
+use crate::shared::{Gap, Ruling};
 
 /// What one round has found.
 #[derive(Default)]
@@ -29,8 +29,10 @@ pub(super) struct Round {
     pub heard: BTreeSet<(PartitionId, LedgerId)>,
     /// The booking's shared pools, as their base chains list them, and all that those had sent to its partition.
     pub listings: BTreeMap<LedgerId, (BTreeMap<PoolDigest, Listing>, Transit)>,
-    /// The partitions that may have units of each of those, by the same look.
+    /// The partitions that may have units of each of those, by the same look, ascending.
     pub holders: BTreeMap<(LedgerId, PoolDigest), Vec<PartitionId>>,
+    /// Why that leaves some out. Any unit of such a pool may be free.
+    pub gaps: BTreeMap<(LedgerId, PoolDigest), Gap>,
     /// What its unanswered pulls will take from their sources.
     pub asked: Vec<Promise>,
     pub pullable: BTreeMap<PartitionId, Supply>,
@@ -85,6 +87,8 @@ pub(super) enum Step {
     Decide,
     /// Waits until the gateway is known to be up to date, and the block at this height is committed.
     Confirm(LedgerId, Height),
+    /// At a base chain: waits until one of the pools that had a gap up to this one no longer has such a one.
+    AwaitHolders(LedgerId, Gap),
     Watch(LedgerId),
     Ask(LedgerId, Ask),
     Hear(LedgerId, Ticket),

@@ -120,7 +120,7 @@ impl PullTask {
         }
     }
 
-    /// Begins a round for these ledgers' sake, and returns the sources that the gateway follows.
+    /// Begins a round for these ledgers' sake, with their listed partitions, and returns the sources that the gateway follows.
     ///
     /// An account has no business in a partition with a ledger that doesn't admit it. Its gateway then follows nothing of
     /// that ledger, or is turned away. Neither proves it, so it asks a quorum.
@@ -132,7 +132,10 @@ impl PullTask {
         context: &Context,
     ) -> Vec<(PartitionId, LedgerId)> {
         (self.round, self.until) = (Round::default(), Instant::now() + Duration::from_millis(DARK_AFTER_MS));
-        let is_foreign = |ledger: &LedgerId| !context.ledgers().contains(ledger) && peers.all(*ledger).is_empty();
+        let is_foreign = |&ledger: &LedgerId| {
+            !(context.ledgers().contains(&ledger) || peers.has(ledger, context.network.base_chain(ledger)))
+                && peers.all(ledger).is_empty()
+        };
         let is_operator = self.write.operator.is_some();
         let seems_closed = |source: PartitionId| {
             (!is_operator && context.network.partitions().contains(&source))
@@ -140,11 +143,7 @@ impl PullTask {
                     || context.shared.health.is_turned_away_from(source))
         };
         let mut since = (needed == Closure::InEffect).then_some(self.pulling().begun);
-        let ledgers = Vec::from_iter(ledgers);
-        let running = BTreeMap::from_iter(ledgers.iter().map(|&ledger| (ledger, peers.all(ledger))));
-        let peers = |ledger| &running[&ledger];
-        let all =
-            ledgers.iter().flat_map(|&ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
+        let all = ledgers.flat_map(|ledger| context.view().other_partitions(ledger).map(move |peer| (peer, ledger)));
         for source @ (partition, ledger) in all {
             let is_suspect = seems_closed(partition);
             let since = is_suspect.then(|| *since.get_or_insert_with(|| self.all_named_at(context)));
@@ -154,24 +153,31 @@ impl PullTask {
             }
             self.round.sources.push(source);
             self.round.suspects.extend(is_suspect.then_some(source));
-            self.round.followed.extend(peers(ledger).contains(&partition).then_some(source));
+            self.round.followed.extend(peers.has(ledger, partition).then_some(source));
         }
         if needed == Closure::Confirmed && !self.round.suspects.is_empty() {
             self.ask_about_pulled_units(context);
         }
-        // The base chain will name the other holders, which the validators look at.
-        for ledger in ledgers {
-            let is_served = |&source: &PartitionId| {
-                source.is_opened()
-                    && (is_operator
-                        || (context.shared.sides.strangers(source).is_empty()
-                            && !context.shared.health.is_turned_away_from(source)))
-            };
-            let opened = Vec::from_iter(peers(ledger).iter().copied().filter(is_served).map(|source| (source, ledger)));
-            self.round.sources.extend(&opened);
-            self.round.followed.extend(opened);
-        }
         self.round.followed.clone()
+    }
+
+    /// Makes sources of those of these opened partitions that the gateway follows for its party, and returns them.
+    pub(super) fn add_openings(
+        &mut self,
+        (ledger, candidates): (LedgerId, impl IntoIterator<Item = PartitionId>),
+        peers: Peers,
+        context: &Context,
+    ) -> Vec<(PartitionId, LedgerId)> {
+        let is_served = |&source: &PartitionId| {
+            (source.is_opened() && source != self.home && peers.has(ledger, source))
+                && (self.write.operator.is_some()
+                    || (context.shared.sides.strangers(source).is_empty()
+                        && !context.shared.health.is_turned_away_from(source)))
+        };
+        let opened = Vec::from_iter(candidates.into_iter().filter(is_served).map(|source| (source, ledger)));
+        self.round.sources.extend(&opened);
+        self.round.followed.extend(&opened);
+        opened
     }
 
     /// At a base chain: drops the ledger's other sources from the round, but for these.
@@ -225,10 +231,14 @@ impl PullTask {
                 Step::SendAlong => self.send_along(),
                 Step::SendAhead => self.send_ahead(context),
                 Step::SeekQuota => self.seek_quota(peers, context),
-                Step::Look(ledger) => self.look(ledger, can_pull(senders, ledger, context), context),
+                Step::Look(ledger) => {
+                    let more = self.look(ledger, can_pull(senders, ledger, context), peers, context);
+                    self.steps.extend(more.into_iter().rev().map(|(source, own)| (source, Step::Look(own))))
+                }
                 Step::FindHolders(ledger) => {
                     let pools = self.round.holdings.keys().filter(|(own, _)| *own == ledger).map(|(_, pool)| pool);
-                    self.keep_to_holders(ledger, &holders(ledger, pools, context), context)
+                    let holders = pools.flat_map(|pool| context.replica.app().holders(ledger, pool)).collect();
+                    self.keep_to_holders(ledger, &holders, context)
                 }
                 Step::Watch(ledger) => {
                     self.note_if_solo(ledger, can_pull(senders, ledger, context), context);
@@ -298,6 +308,7 @@ impl PullTask {
             _ if now >= self.until => false,
             Step::Count(.., ref ticket) => ticket.get().is_some_and(|heard| !is_committed(heard.height)),
             Step::AwaitOpening => is_opening(context),
+            Step::AwaitHolders(ledger, gap) => self.awaits_holders(ledger, gap, context),
             Step::CheckConsent(ledger) => self.lacks_consent(ledger, context) && !self.is_up_to_date(ledger, context),
             Step::Confirm(ledger, height) => !(is_committed(height) && self.is_up_to_date(ledger, context)),
             Step::Await(Transit { ledger, from, to, count }) => from != to && app.received_so_far(ledger, from) < count,
@@ -427,15 +438,6 @@ impl PullTask {
             _ => {}
         }
     }
-}
-
-/// At a base chain: the other partitions that hold any of these pools.
-pub(super) fn holders<'a>(
-    ledger: LedgerId,
-    pools: impl Iterator<Item = &'a PoolDigest>,
-    context: &Context,
-) -> BTreeSet<PartitionId> {
-    pools.flat_map(|pool| context.replica.app().holders(ledger, pool)).collect()
 }
 
 fn can_pull(senders: &Senders, ledger: LedgerId, context: &Context) -> bool {

@@ -2,13 +2,13 @@
 //!
 //! A booking is let be refused only if no choice serves it even when every unit in doubt counts as free: those of blocks
 //! that may be dropped or voided, those on their way, and all of a source whose present state the gateway hasn't seen.
-//! Only a pool's holders can have any, so it looks at the base chain first, which names those. It also says which
-//! of the pools that the booking's partition lacks are shared.
+//! Only a pool's holders can have any, so it looks at the base chain first, which [names](super::listing) those. It also says
+//! which of the pools that the booking's partition lacks are shared.
 //! It can't see a source that is closed to the account, or an opened one that the account hasn't used,
 //! so the ledger's validators look at that in its place.
 
 use chimera_inventory::{Headrooms, Listing, Plan, Sight, Supply, first_available, plan, short_leg};
-use chimera_ops::wire::{PoolDigest, PoolRef};
+use chimera_ops::wire::PoolDigest;
 use chimera_ops::{Ask, Grounds, Reason, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
 
@@ -16,8 +16,8 @@ use super::promises::Promises;
 use super::recalling::Recalls;
 use super::sender::Heard;
 use super::strangers::is_opening;
-use super::task::{Peers, PullTask, Round, Step, holders};
-use crate::shared::{Closure, Looks};
+use super::task::{Peers, PullTask, Step};
+use crate::shared::{Closure, Looks, Pool};
 use crate::view::Context;
 
 /// All that might have served a booking, and can't.
@@ -46,29 +46,21 @@ impl PullTask {
 
     pub(super) fn seek_units(&mut self, peers: Peers, context: &Context) {
         let ledgers = self.lacking_ledgers(context);
-        let mut sources = self.begin_round(ledgers.into_iter(), Closure::Confirmed, peers, context);
-        sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
-        self.steps.push((self.home, Step::Decide));
-        self.steps.extend(sources.into_iter().rev().map(|(source, ledger)| (source, Step::Look(ledger))));
-        if let [ledger] = context.ledgers()[..] {
-            self.look_up_pools(ledger, context);
+        let mut sources = self.begin_round(ledgers.iter().copied(), Closure::Confirmed, peers, context);
+        for ledger in ledgers {
+            let base = context.network.base_chain(ledger);
+            if base != self.home && !sources.contains(&(base, ledger)) {
+                sources.extend(self.add_openings((ledger, peers.all(ledger)), peers, context));
+            }
         }
-    }
-
-    /// At a base chain: finds the booking's shared pools, and makes their holders the round's only other sources.
-    ///
-    /// They must be those of the very look that a refusal rests on, or a unit could have left for a new one in between.
-    fn look_up_pools(&mut self, ledger: LedgerId, context: &Context) {
-        let (app, home) = (context.replica.app(), self.home);
-        let listings = app.listings(self.bundle(), home);
-        let holders = holders(ledger, listings.keys(), context);
-        self.round.holders.extend(listings.keys().map(|&pool| ((ledger, pool), app.holders(ledger, &pool))));
-        self.round.listings.insert(ledger, (listings, app.sent_so_far(ledger, home)));
-        self.keep_to_holders(ledger, &holders, context);
-        let Round { sources, closed, .. } = &mut self.round;
-        let unlisted = holders.iter().map(|&holder| (holder, ledger));
-        let unlisted = unlisted.filter(|new| new.0 != home && !sources.contains(new) && !closed.contains(new));
-        sources.extend(Vec::from_iter(unlisted));
+        sources.sort_unstable_by_key(|&(source, ledger)| (source != context.network.base_chain(ledger), source));
+        let look = |(source, ledger)| (source, Step::Look(ledger));
+        self.steps.push((self.home, Step::Decide));
+        self.steps.extend(sources.into_iter().rev().map(look));
+        if let [ledger] = context.ledgers()[..] {
+            let more = self.look_up_pools(ledger, peers, context);
+            self.steps.extend(more.into_iter().rev().map(look));
+        }
     }
 
     /// At home: has the base chains tell of the booking's shared pools that it lacks, if any is `needed`, and returns that.
@@ -111,7 +103,14 @@ impl PullTask {
         self.hear(ledger, heard, context);
     }
 
-    pub(super) fn look(&mut self, ledger: LedgerId, can_pull: bool, context: &mut Context) {
+    /// Returns the further sources that the gateway follows, which only a base chain names.
+    pub(super) fn look(
+        &mut self,
+        ledger: LedgerId,
+        can_pull: bool,
+        peers: Peers,
+        context: &mut Context,
+    ) -> Vec<(PartitionId, LedgerId)> {
         let here = context.partition;
         if self.is_up_to_date(ledger, context) {
             self.round.heard.insert((here, ledger));
@@ -120,21 +119,20 @@ impl PullTask {
         // The round may have begun before the gateway noted that a ledger here has removed the account.
         let signer = context.shared.authority.signers.get(&self.write.operator);
         let can_pull = can_pull && signer.is_some_and(|(author, secret)| app.may_sign(author, &secret.identity()));
-        let Sight { pullable, possible, transits } = app.sight(self.bundle(), ledger, context.wall_ms);
-        let round = &mut self.round;
+        let Sight { pullable, possible } = app.sight(self.bundle(), ledger, context.wall_ms);
         // A gateway that is turned away keeps the last state that it was shown.
-        let counts = round.heard.contains(&(here, ledger)) || !round.suspects.contains(&(here, ledger));
+        let counts = self.round.heard.contains(&(here, ledger)) || !self.round.suspects.contains(&(here, ledger));
+        let more = match here == context.network.base_chain(ledger) {
+            true if counts => self.look_up_pools(ledger, peers, context),
+            true => self.add_openings((ledger, peers.all(ledger)), peers, context),
+            false => Vec::new(),
+        };
         if counts {
-            round.transits.extend(transits);
-            let received = |from| ((ledger, from, here), app.channel(ledger, from).received);
-            round.received.extend(app.planned_peers(ledger).map(received));
-        }
-        if counts && here == context.network.base_chain(ledger) {
-            self.look_up_pools(ledger, context);
+            self.note_channels(ledger, context);
         }
         let round = &mut self.round;
         if here == self.home {
-            return;
+            return more;
         }
         if pullable != possible {
             round.unsettled.insert(here, app.latest_height(ledger));
@@ -144,6 +142,7 @@ impl PullTask {
             let known = supplies.entry(here).or_insert_with(|| vec![Units::default(); more.len()]);
             known.iter_mut().zip(more).filter(|(_, more)| !more.is_empty()).for_each(|(known, more)| *known = more);
         }
+        more
     }
 
     /// At home, once it has looked at every source: lays out the next steps, or has the booking sent.
@@ -191,7 +190,7 @@ impl PullTask {
                         return;
                     }
                 }
-                self.refuse_unless_in_doubt(own, &pullable, context)
+                self.refuse_unless_in_doubt(own, &pullable, peers, context)
             }
         }
     }
@@ -200,11 +199,12 @@ impl PullTask {
         &mut self,
         own: Vec<Option<Units>>,
         pullable: &[(PartitionId, Supply)],
+        peers: Peers,
         context: &mut Context,
     ) {
         let headrooms = self.headrooms(context);
         let Some(Lack { own, possible, surveyed, is_left_to_block }) =
-            self.prove_lack((own, &headrooms), pullable, context)
+            self.prove_lack((own, &headrooms), pullable, peers, context)
         else {
             return;
         };
@@ -224,13 +224,14 @@ impl PullTask {
         &mut self,
         (mut own, headrooms): (Vec<Option<Units>>, &Headrooms<PoolDigest>),
         pullable: &[(PartitionId, Supply)],
+        peers: Peers,
         context: &mut Context,
     ) -> Option<Lack> {
         // Its block would blame the first pool that it doesn't know.
         if self.fetch_policies(|_| true, context) {
             return None;
         }
-        context.ledgers().iter().for_each(|&ledger| self.look(ledger, false, context));
+        context.ledgers().iter().for_each(|&ledger| _ = self.look(ledger, false, peers, context));
         let (app, home, free) = (context.replica.app(), self.home, own.clone());
         app.widen(&mut own, self.bundle(), context.wall_ms);
         if own != free {
@@ -241,13 +242,17 @@ impl PullTask {
         let mut unseen: Supply = vec![Units::default(); own.len()];
         let (mut of_silent, mut surveyed) = (Vec::new(), Vec::new());
         for &ledger in context.ledgers() {
-            for at in app.shared_pools(self.bundle(), ledger) {
+            for (at, pool) in self.shared_pools(ledger, context) {
+                if self.round.gaps.contains_key(&(ledger, pool)) {
+                    of_silent.push(at);
+                    continue;
+                }
                 let mut sources = sources_of(ledger, &silent);
-                sources.retain(|&source| self.may_hold(source, (ledger, at), context));
+                sources.retain(|&source| self.may_hold(source, (ledger, pool), context));
                 if sources.is_empty() {
                     continue;
                 }
-                match self.surveyed_units(&sources, (ledger, at), context) {
+                match self.surveyed_units(&sources, (ledger, at, pool), context) {
                     Some(free) => {
                         unseen[at] = free;
                         surveyed.extend(sources.iter().filter(|source| !source.is_opened()))
@@ -268,7 +273,8 @@ impl PullTask {
         }
         let silent = Vec::from_iter(silent.into_iter().filter(|_| verdict != Err(Reason::SoldOut)).chain(behind));
         // With nowhere to pull from, the block's own search has the last word.
-        let is_left_to_block = verdict == Err(Reason::TooComplex) && self.round.sources.is_empty();
+        let is_left_to_block =
+            verdict == Err(Reason::TooComplex) && self.round.sources.is_empty() && self.round.gaps.is_empty();
         let recalls = self.plan_recalls(&silent, (&free, headrooms), pullable, context);
         if (verdict == Err(Reason::SoldOut) || is_left_to_block) && silent.is_empty() && recalls.is_none() {
             return Some(Lack { own, possible, surveyed, is_left_to_block });
@@ -277,7 +283,7 @@ impl PullTask {
         let unheard = silent.iter().map(|&(source, _)| source).chain(moving.iter().map(|(_, transit)| transit.to));
         let unheard = unheard.chain(recalls.iter().flat_map(Recalls::holders));
         match (Vec::from_iter(unheard), verdict) {
-            (unheard, _) if !unheard.is_empty() => self.doubt(Reason::Busy, unheard),
+            (unheard, _) if !(unheard.is_empty() && self.round.gaps.is_empty()) => self.doubt(Reason::Busy, unheard),
             (_, Err(reason)) => self.doubt(reason, []),
             _ => self.doubt(Reason::Unsettled, unsettled.keys().copied()),
         }
@@ -296,15 +302,16 @@ impl PullTask {
             unsettled.into_iter().filter_map(|(at, height)| Some((at, Step::Confirm(ledger_in(at)?.1, height)))),
         );
         waits.extend(moving.into_iter().map(|(_, transit)| (transit.to, Step::AwaitDecided(transit))));
+        let is_only_doubt = waits.is_empty();
         self.steps.extend(waits);
+        self.lay_out_wait_for_holders(is_only_doubt, context);
         None
     }
 
-    /// Whether a source may have units of the pool at this position. Validators survey a pool only in its own holders.
-    fn may_hold(&mut self, source: PartitionId, (ledger, at): (LedgerId, usize), context: &Context) -> bool {
-        let PoolRef::Digest(pool) = self.bundle().pools[at] else { return true };
+    /// Whether a source may have units of a pool. Validators survey a pool only in its own holders.
+    fn may_hold(&self, source: PartitionId, (ledger, pool): Pool, context: &Context) -> bool {
         source == context.network.base_chain(ledger)
-            || self.round.holders.get(&(ledger, pool)).is_none_or(|holders| holders.contains(&source))
+            || self.round.holders.get(&(ledger, pool)).is_none_or(|holders| holders.binary_search(&source).is_ok())
     }
 
     /// The units of the pool at this position that may be free in the `unseen` sources, if the gateway can follow none of those and they are
@@ -312,10 +319,9 @@ impl PullTask {
     fn surveyed_units(
         &mut self,
         unseen: &[PartitionId],
-        (ledger, at): (LedgerId, usize),
+        (ledger, at, digest): (LedgerId, usize, PoolDigest),
         context: &Context,
     ) -> Option<Units> {
-        let PoolRef::Digest(digest) = self.bundle().pools[at] else { return None };
         let (since, round) = (self.pulling().begun, &self.round);
         let is_unused = |source: PartitionId| source.is_opened() && !round.followed.contains(&(source, ledger));
         // One inquiry on the base chain serves the bookings of all partitions.

@@ -1,6 +1,7 @@
 //! The state that all of a process's threads share.
 
 mod appeals;
+mod atlas;
 mod authority;
 mod breadth;
 mod charters;
@@ -27,6 +28,8 @@ use tokio::sync::broadcast;
 
 use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
+use self::atlas::Atlases;
+pub use self::atlas::{Asker, Atlas, BaseChain, Demand, Gap, Shortlist, Standing};
 pub use self::authority::Authority;
 use self::breadth::Seats;
 use self::charters::Charters;
@@ -54,6 +57,7 @@ const ADVANCES_KEPT: usize = 4_096;
 
 pub struct Shared {
     pub authority: Authority,
+    pub atlases: Atlases,
     pub charters: Charters,
     pub clocks: Clocks,
     pub destinations: Destinations,
@@ -79,6 +83,7 @@ impl Shared {
         let (drain, exclusions, surveys, appeals, hearings, node) = Default::default();
         Ok(Shared {
             authority,
+            atlases: Atlases::default(),
             charters: Charters::default(),
             clocks: Clocks::default(),
             destinations: Destinations::default(),

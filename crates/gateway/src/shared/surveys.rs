@@ -162,6 +162,16 @@ impl Surveys {
         counts.into_iter().find(|&count| set.is_quorum(|member| word(member) <= count)).unwrap_or(0)
     }
 
+    /// The latest time since which a quorum has looked at a holder.
+    pub fn surveyed_at(&self, place: (PartitionId, Pool), set: &ValidatorSet) -> Option<Instant> {
+        let heard = self.heard.lock();
+        let witnesses = heard.get(&place)?;
+        let has_looked =
+            |member: &Validator, since| witnesses.get(&member.card.identity).is_some_and(|own| own.counts(since, set));
+        let times = BTreeSet::from_iter(witnesses.values().map(|own| own.asked));
+        times.into_iter().rev().find(|&since| set.is_quorum(|member| has_looked(member, since)))
+    }
+
     /// Once a quorum has looked at a holder `since` then, the units of a pool that a quorum has found free there. They needn't
     /// agree on the pool's other units.
     pub fn free(&self, place: (PartitionId, Pool), since: Instant, set: &ValidatorSet) -> Option<Units> {

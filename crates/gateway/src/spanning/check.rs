@@ -17,13 +17,11 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout_at};
 
 use super::span::{Answered, PART_WAIT_MAX, Span};
-use super::stock::{Pools, Site, Stock};
+use super::stock::{LOOK_GAP, Pools, Site, Stock};
 use crate::errors;
 use crate::shared::{Claim, Looks};
 use crate::view::ReadView;
 
-/// Between the looks of a check that awaits surveys, or units on their way.
-const LOOK_GAP: Duration = Duration::from_millis(50);
 const RULING_GAP: Duration = Duration::from_millis(5);
 
 /// Options of one ledger, with few enough pools for one turn of a partition.
@@ -69,6 +67,7 @@ pub async fn judge(span: &Span, check: &Check) -> Answered {
         for (at, bundle, verdict) in findings.verdicts(&bars) {
             if verdict.reason == Some(Reason::Busy) {
                 let doubted = digests(bundle).filter(|pool| findings.doubted.contains(pool));
+                unread.extend(digests(bundle).any(|pool| findings.has_gap(pool)).then_some(findings.base));
                 unread.extend(doubted.flat_map(|pool| findings.unseen(pool)).filter(|&one| span.network.knows(one)));
             }
             options.insert(at, verdict);
@@ -120,7 +119,8 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
         if unsure.is_empty() {
             return Ok(findings);
         }
-        for &pool in unsure.intersection(&findings.doubted).filter(|pool| findings.unseen(pool).next().is_some()) {
+        let needs_survey = |pool: &&_| findings.has_gap(pool) || findings.unseen(pool).next().is_some();
+        for &pool in unsure.intersection(&findings.doubted).filter(needs_survey) {
             shared.surveys.want(findings.base, (site.0, pool), since);
             shared.exclusions.want_inquiry(findings.base);
         }
@@ -156,7 +156,7 @@ async fn look(
 ) -> Answered<Findings> {
     let (shared, base) = (span.shared(), span.network.base_chain(ledger));
     let (options, pools) = (Arc::<[_]>::from(group.options), Arc::new(group.pools));
-    let site = |partition| Site { ledger, partition, home };
+    let site = |partition| Site { ledger, partition, home, since };
     let mut stock = site(base).stock(span, &pools, Duration::MAX).await?;
     // The gateway's own word may be older than an admission, so as for a booking a quorum must confirm it.
     stock.leave_out(|suspect, closure| {
@@ -258,6 +258,11 @@ impl Findings {
         holders.copied().filter(|holder| !self.stocks.contains_key(holder))
     }
 
+    /// Whether validators have yet to look at so many holders that those aren't listed.
+    fn has_gap(&self, pool: &PoolDigest) -> bool {
+        self.stocks[&self.base].gaps.contains_key(pool)
+    }
+
     fn verdicts(&self, bars: &[Reason]) -> impl Iterator<Item = (usize, &Bundle, Availability)> {
         let options = self.options.iter().zip(&self.broken_rules);
         options.map(move |((at, bundle), rule)| (*at, bundle, self.judge(bundle, bars, *rule)))
@@ -277,15 +282,17 @@ impl Findings {
         let received = self
             .stocks
             .iter()
-            .flat_map(|(&to, own)| own.received.iter().map(move |&(from, count)| ((ledger, from, to), count)));
+            .flat_map(|(&to, own)| own.received.iter().map(move |(&from, &count)| ((ledger, from, to), count)));
         let received = BTreeMap::from_iter(received);
         let lacking = self.pools_of(&[Reason::SoldOut, Reason::UnitUnavailable, Reason::Busy]);
         for pool in lacking.into_iter().filter(|pool| self.stocks[&self.base].sources.contains_key(pool)) {
             let unseen = Vec::from_iter(self.unseen(&pool));
             let free = unseen.iter().filter_map(|&holder| surveys.free((holder, (ledger, pool)), since, &self.set));
             self.surveyed.insert(pool, free.fold(Units::default(), |all, one| all.union(&one)));
-            let transits = self.stocks.values().flat_map(|own| [None, Some(pool)].map(|of| own.transits.get(&of)));
-            let (transits, counted) = (Vec::from_iter(transits.flatten().flatten().copied()), self.for_sale(&pool));
+            let matters = |from: &_| *from == self.base || self.stocks[&self.base].received.contains_key(from);
+            let transits =
+                self.stocks.iter().filter(|(from, _)| matters(from)).flat_map(|(_, own)| own.transits.get(&pool));
+            let (transits, counted) = (Vec::from_iter(transits.flatten().copied()), self.for_sale(&pool));
             let looks = Looks {
                 since,
                 seen: &seen,
@@ -294,7 +301,7 @@ impl Findings {
                 received: &received,
                 counted: &counted,
             };
-            if !surveys.complete(&looks, (ledger, pool), &self.set) {
+            if self.has_gap(&pool) || !surveys.complete(&looks, (ledger, pool), &self.set) {
                 self.doubted.insert(pool);
             }
         }

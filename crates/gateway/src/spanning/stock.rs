@@ -2,17 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use chimera_inventory::{Moment, Policy, PoolView, View};
 use chimera_ops::limits::PAGE_MAX;
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{AccountStanding, Consistency, Reason, Token, Units};
 use chimera_types::{LedgerId, PartitionId, Transit};
+use tokio::time::{timeout, timeout_at};
 
 use super::span::{Answered, Span};
-use crate::shared::Closure;
+use crate::errors;
+use crate::holders::Holders;
+use crate::shared::{Asker, Closure, Demand, Gap, Shortlist};
 use crate::view::ReadView;
+
+/// Between the looks of a check that awaits surveys, a round of reads, or units on their way.
+pub const LOOK_GAP: Duration = Duration::from_millis(50);
 
 pub type Pools = BTreeMap<PoolDigest, String>;
 
@@ -37,10 +43,12 @@ pub struct Stock {
     pub capped_in: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// On a base chain: those of both that have turned the gateway away. They may have admitted the account again since.
     pub suspects: BTreeSet<PartitionId>,
-    /// What has left each pool, or under `None` any of them, and may not have been seen to arrive.
-    pub transits: BTreeMap<Option<PoolDigest>, Vec<Transit>>,
-    /// How many transfers it has taken in, by their source.
-    pub received: Vec<(PartitionId, u64)>,
+    /// On a base chain: why `sources` may lack some.
+    pub gaps: BTreeMap<PoolDigest, Gap>,
+    /// What has left each pool, and may not have been seen to arrive.
+    pub transits: BTreeMap<PoolDigest, Vec<Transit>>,
+    /// How many transfers it has taken in, by their source. A base chain leaves out the opened partitions that don't matter.
+    pub received: BTreeMap<PartitionId, u64>,
     pub token: Option<Token>,
 }
 
@@ -50,6 +58,8 @@ pub struct Site {
     pub ledger: LedgerId,
     pub partition: PartitionId,
     pub home: PartitionId,
+    /// When the request began.
+    pub since: Instant,
 }
 
 impl Stock {
@@ -76,12 +86,22 @@ impl Stock {
 
 impl Site {
     pub async fn stock(self, span: &Span, pools: &Arc<Pools>, wait_max: Duration) -> Answered<Stock> {
-        let (wanted, items) = (pools.clone(), pools.len() as u32);
+        let (wanted, items, consistency) = (pools.clone(), pools.len() as u32, span.consistency());
         let look = move |state, at, view: ReadView| {
-            let stock = self.look(&wanted, (state, at), view);
+            let stock = self.look(&wanted, (state, at), consistency, view);
             (stock.pools.values().any(|pool| !pool.pending.is_empty()), stock)
         };
-        let (mut stock, token) = self.probe(span, (look, items), (span.consistency(), wait_max)).await?;
+        let mut how = (consistency, wait_max);
+        let (mut stock, token) = loop {
+            let round_end = span.shared().atlases.round_ends.notified();
+            let found: (Stock, _) = self.probe(span, (look.clone(), items), how).await?;
+            if !found.0.gaps.values().any(|&gap| gap == Gap::Unconfirmed) {
+                break found;
+            }
+            timeout_at(span.deadline, timeout(LOOK_GAP, round_end)).await.map(drop).or(Err(errors::unconfirmed()))?;
+            // It has passed its barrier.
+            how.0 = Consistency::Local;
+        };
         let capped = stock.pools.iter().filter(|(_, pool)| {
             pool.rules.max_per_account.is_some() && !(pool.booked.is_empty() && pool.pending.is_empty())
         });
@@ -99,7 +119,7 @@ impl Site {
         span.probe((self.partition, Some(self.ledger)), look, how).await
     }
 
-    fn look(self, pools: &Pools, (state, at): (View, Moment), view: ReadView) -> Stock {
+    fn look(self, pools: &Pools, (state, at): (View, Moment), consistency: Consistency, view: ReadView) -> Stock {
         let (app, ledger) = (view.replica.app(), self.ledger);
         let known = pools.keys().filter(|digest| app.pool_number(ledger, digest).is_some());
         let pools = BTreeMap::from_iter(known.map(|digest| (*digest, app.read_pool_by_digest(at, ledger, digest))));
@@ -108,25 +128,35 @@ impl Site {
         let knows_account = |&holder: &PartitionId| {
             !holder.is_opened() || (view.network.knows(holder) && app.has_introduced(account, holder))
         };
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let demand = Demand { since: self.since, now: Instant::now(), wall_ms, asker: Asker::Check(consistency) };
+        let mut gaps = BTreeMap::new();
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
-            let bears = |&holder: &_| holder == self.home || rules.shared || rules.max_per_account.is_some();
-            let all = app.holders(ledger, digest);
-            placed.extend((!rules.shared && all.contains(&self.home)).then_some(*digest));
-            holders.extend(all.iter().copied().filter(bears));
+            let Shortlist { holders: all, gap } = match rules.max_per_account {
+                // Its bookings count wherever they are.
+                Some(_) => Shortlist { holders: app.holders(ledger, digest), gap: None },
+                None if rules.shared => Holders { view, ledger, pool: *digest }.shortlist(demand),
+                None => Shortlist::default(),
+            };
+            gaps.extend(gap.map(|gap| (*digest, gap)));
+            let is_at_home = app.is_holder(ledger, digest, self.home);
+            placed.extend((!rules.shared && is_at_home).then_some(*digest));
+            holders.extend(all.iter().copied().chain(is_at_home.then_some(self.home)));
             capped_in
                 .extend(rules.max_per_account.map(|_| (*digest, all.iter().copied().filter(knows_account).collect())));
             sources.extend(rules.shared.then_some((*digest, all)));
         }
+        let peers = BTreeSet::from_iter(app.listed_channels(ledger).chain(holders.iter().copied()));
         let suspects =
             BTreeSet::from_iter(holders.iter().copied().filter(|&one| view.shared.health.is_turned_away_from(one)));
         holders.retain(|&holder| match holder.is_opened() {
             true => view.network.knows(holder) && view.reaches_holder(ledger, holder),
             false => !suspects.contains(&holder),
         });
-        let departures = pools.keys().map(|pool| (Some(*pool), app.departures(ledger, pool).collect()));
-        let transits = departures.chain([(None, app.acknowledged(ledger).collect())]).collect();
-        let received =
-            app.planned_peers(ledger).map(|from| (from, app.channel_in(state, ledger, from).received)).collect();
+        let departures =
+            |pool: &PoolDigest| (*pool, peers.iter().map(|&to| app.last_departure(ledger, pool, to)).collect());
+        let transits = pools.keys().map(departures).collect();
+        let received = peers.iter().map(|&from| (from, app.channel_in(state, ledger, from).received)).collect();
         let standing = view.shared.authority.account.as_ref().and_then(|name| app.read_account_in(state, ledger, name));
         let policies = pools.keys().filter(|_| view.ledgers().len() == 1);
         Stock {
@@ -137,6 +167,7 @@ impl Site {
             sources,
             capped_in,
             suspects,
+            gaps,
             transits,
             received,
             standing,

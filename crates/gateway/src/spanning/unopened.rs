@@ -1,7 +1,7 @@
 //! An operator's write in a partition that the gateway doesn't follow, or its joint business in one that a partner hasn't
 //! opened. Only the ledger's latest state tells whether a repeat can help.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chimera_ops::{Consistency, Outcome, ledger_named};
 
@@ -12,7 +12,7 @@ use crate::view::ReadView;
 
 pub async fn turn_away(span: &Span, operator: &str) -> Answered {
     let (ledger, home) = (ledger_named(&span.network, "ledger", operator)?, span.request.op.partition(&span.network)?);
-    let base = Site { ledger, partition: span.network.base_chain(ledger), home };
+    let base = Site { ledger, partition: span.network.base_chain(ledger), home, since: Instant::now() };
     let look = move |_, _, view: ReadView| (false, view.peers(ledger).any(|peer| peer == home));
     let (is_open, _) = base.probe(span, (look, 1), (Consistency::Latest, Duration::MAX)).await?;
     if !(is_open && span.request.op.is_joint() && span.shared().runs(home)) {

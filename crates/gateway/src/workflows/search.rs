@@ -1,6 +1,6 @@
 //! Adds to a page of a search what is free in the ledger's other partitions, and leaves free only what is for sale.
 //!
-//! It visits the base chain, and then the holders of the page's pools that this names. Each is counted at its own moment.
+//! It visits the base chain, and then those holders of the page's pools that may have any. Each is counted at its own moment.
 //! A unit shows twice only if it moved in between, and then some
 //! partition has received more transfers than their source had sent. In that case the search waits for the source to
 //! catch up, and starts over. If that fails, or a partition can't be counted here, the page goes out without.
@@ -16,6 +16,7 @@ use chimera_types::{LedgerId, PartitionId};
 use super::stale::StalePage;
 use super::untold;
 use crate::errors;
+use crate::holders::Holders;
 use crate::queries::{Read, Step};
 use crate::shared::INTRODUCTION_MAX;
 use crate::view::ReadView;
@@ -43,7 +44,7 @@ pub struct Search {
     stale: Option<StalePage>,
     /// The base chain's for each of the page's pools, for the other partitions that have missed some.
     policies: Vec<Option<Policy>>,
-    /// `home` has a peer that this node doesn't know, so it can't tell what is free elsewhere.
+    /// There is a peer of `home` or a holder that this node doesn't know, so it can't tell what is free elsewhere.
     lacks_peer: bool,
 }
 
@@ -99,7 +100,7 @@ impl Search {
         let untold = untold.or_else(|| stale.as_ref().map(|_| Vec::new()));
         let base_read =
             (untold.is_some() && read.shared_pools.is_none()).then(|| read.take_base_read(ledger, view)).flatten();
-        let (unvisited, lacks_peer) = (Vec::from_iter((home != base).then_some(base)), view.lacks_partition_of(ledger));
+        let (unvisited, lacks_peer) = (Vec::from_iter((home != base).then_some(base)), view.lacks_listed_peer(ledger));
         let (channels, free, lag, policies) = Default::default();
         let mut search = Box::new(Search {
             read,
@@ -116,9 +117,6 @@ impl Search {
             policies,
             lacks_peer,
         });
-        if lacks_peer && !search.lacks_pools() {
-            return Step::Answer(search.into_page().into());
-        }
         if view.partition == home {
             search.note_channels(state, view);
         }
@@ -171,7 +169,7 @@ impl Search {
                 || view.is_lagging
                 || view.is_shut_out
                 || self.lacks_peer
-                || view.lacks_partition_of(ledger) =>
+                || view.lacks_listed_peer(ledger) =>
             {
                 Step::Answer(self.into_page().into())
             }
@@ -218,19 +216,20 @@ impl Search {
 
     fn note_channels(&mut self, state: View, view: ReadView) {
         let (app, ledger) = (view.replica.app(), self.ledger);
-        for peer in app.planned_peers(ledger) {
-            self.channels.insert((view.partition, peer), app.channel_in(state, ledger, peer));
-        }
+        let mut peers = Vec::from_iter(app.listed_channels(ledger));
         if view.partition == view.network.base_chain(ledger) {
             self.find_holders(view);
+            peers.extend(self.unvisited.iter().chain([&self.home]));
         }
+        self.channels
+            .extend(peers.into_iter().map(|peer| ((view.partition, peer), app.channel_in(state, ledger, peer))));
     }
 
     fn find_holders(&mut self, view: ReadView) {
         let pools = self.page.pools.as_deref().unwrap_or_default();
-        let holders =
-            pools.iter().flat_map(|pool| view.replica.app().holders(self.ledger, &PoolDigest::of(&pool.pool)));
-        let holders = BTreeSet::from_iter(holders);
+        let of_pool = |name| Holders { view, ledger: self.ledger, pool: PoolDigest::of(name) }.stocked();
+        let holders = BTreeSet::from_iter(pools.iter().flat_map(|pool| of_pool(&pool.pool)));
+        self.lacks_peer |= holders.iter().any(|&one| one.is_opened() && !one.is_alias() && !view.network.knows(one));
         let listed = view.peers(self.ledger).take_while(|peer| !peer.is_opened());
         let is_followed = |&peer: &PartitionId| peer.is_opened() && view.reaches_holder(self.ledger, peer);
         for peer in listed.chain(holders.iter().copied().filter(is_followed)).filter(|&peer| peer != self.home) {
@@ -245,7 +244,9 @@ impl Search {
     }
 
     fn go_on(mut self: Box<Self>) -> Step<Stage> {
-        if let Some(next) = self.unvisited.pop() {
+        if self.lacks_peer && !self.lacks_pools() {
+            return Step::Answer(self.into_page().into());
+        } else if let Some(next) = self.unvisited.pop() {
             return Step::Forward(next, Stage::Counting(self));
         }
         self.lag = self.channels.iter().find_map(|(&(to, source), counts)| {

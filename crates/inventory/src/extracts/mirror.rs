@@ -4,9 +4,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chimera_ops::Author;
+use chimera_ops::wire::PoolDigest;
 use chimera_types::{Hash, Height, Identity, LedgerId, Secret, encode};
 
 use crate::extracts::extract::Extract;
+
+/// A block has changed a pool's units, or on a base chain its holders.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stir {
+    pub ledger: LedgerId,
+    pub pool: PoolDigest,
+    pub has_new_holder: bool,
+}
 
 pub struct Mirror {
     /// Whom the gateway acts for, each with its key.
@@ -18,11 +27,13 @@ pub struct Mirror {
     /// For each block that the log should have: its height, the root of its extracts, and the positions of the parts that
     /// it was owed. The others were for keys that were admitted later, and may be withdrawn before it asks again.
     pub applied: BTreeMap<Hash, (Height, Hash, Vec<u32>)>,
+    /// Kept only while somebody takes them.
+    pub stirs: Option<Vec<Stir>>,
 }
 
 impl Mirror {
     pub fn new(roles: Vec<(Author, Identity)>) -> Mirror {
-        Mirror { roles, secrets: Vec::new(), gaps: Vec::new(), applied: BTreeMap::new() }
+        Mirror { roles, secrets: Vec::new(), gaps: Vec::new(), applied: BTreeMap::new(), stirs: None }
     }
 
     pub fn forget(&mut self, up_to: Height) {

@@ -69,6 +69,10 @@ impl Holders {
         self.stocked.contains_key(&partition)
     }
 
+    pub fn stocked_count(&self) -> u64 {
+        self.stocked.size() as u64
+    }
+
     pub fn note_stocked(&mut self, partition: Alias) {
         if partition.0.is_opened() && !self.is_stocked(partition) {
             self.stocked.insert_mut(partition, ());
@@ -111,6 +115,16 @@ impl Holders {
             presumed: (self.presumed != before.presumed).then(|| self.presumed.clone()),
             stocked: self.changed.1.iter().copied().collect(),
         }
+    }
+
+    /// The pools that this news gives a further holder, unless it may be any.
+    pub fn gaining(&self, news: &HolderNews) -> Option<BTreeSet<u32>> {
+        let gains = news.words.iter().flat_map(|(word, bits)| {
+            let added = bits & !self.words.get(word).copied().unwrap_or(0);
+            let lowest = std::iter::successors(Some(added), |left| Some(left & left.wrapping_sub(1)));
+            lowest.take_while(|&left| left != 0).map(|left| word.0.wrapping_mul(u128::BITS) + left.trailing_zeros())
+        });
+        news.presumed.is_none().then(|| gains.collect())
     }
 
     pub fn mirror(&mut self, news: HolderNews) {

@@ -412,6 +412,11 @@ impl Pools {
         self.history(pool, start).filter(|(_, effect)| effect.change == Change::Take).map(|(_, own)| own.run).collect()
     }
 
+    /// The units of a pool that anything has happened to from `start` in the journal on.
+    pub fn touched_since(&self, pool: u32, start: u64) -> Units {
+        self.history(pool, start).map(|(_, effect)| effect.run).collect()
+    }
+
     /// The pool as it was when the journal's length was `pending.end`. Bookings in that span await a verdict.
     pub fn view(&self, pool: u32, pending: Range<u64>) -> PoolView {
         let (mut free, mut present) = (self.free(pool).to_units(), self.present(pool).to_units());

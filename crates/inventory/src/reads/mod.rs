@@ -15,6 +15,7 @@ pub mod openings;
 pub mod plan;
 mod policy_audit;
 pub mod preference;
+pub mod shelves;
 pub mod supply;
 mod synopsis;
 

@@ -33,8 +33,6 @@ pub struct Sight {
     pub pullable: Supply,
     /// That, and what one might take once the recent blocks are settled or dropped.
     pub possible: Supply,
-    /// What has left each pool, by the pool's position in the bundle, and may not have arrived.
-    pub transits: Vec<(usize, Transit)>,
 }
 
 /// What a base chain says of a shared pool, for a booking elsewhere.
@@ -283,7 +281,7 @@ impl Inventory {
         self.find_pool(ledger, pool).is_some_and(|(side, pool)| side.is_shared(pool))
     }
 
-    fn find_pool(&self, ledger: LedgerId, pool: &PoolDigest) -> Option<(&Side, u32)> {
+    pub(super) fn find_pool(&self, ledger: LedgerId, pool: &PoolDigest) -> Option<(&Side, u32)> {
         self.side(ledger).and_then(|side| Some((&side.state, side.state.pools.find(pool)?)))
     }
 
@@ -301,7 +299,7 @@ impl Inventory {
     /// `now_ms` says which holds are overdue.
     pub fn sight(&self, bundle: &Bundle, ledger: LedgerId, now_ms: u64) -> Sight {
         let nothing = vec![Units::default(); bundle.pools.len()];
-        let mut sight = Sight { pullable: nothing.clone(), possible: nothing, transits: Vec::new() };
+        let mut sight = Sight { pullable: nothing.clone(), possible: nothing };
         for (at, found) in self.find_pools(bundle).enumerate() {
             let Some((side, pool)) = found.filter(|(side, _)| side.ledger == ledger) else { continue };
             if !self.may_be_shared(side, pool) {
@@ -310,31 +308,25 @@ impl Inventory {
             let free = side.shared_units(pool).unwrap_or_default();
             sight.pullable[at] = free.without(&side.released_above(pool, self.height(None)));
             sight.possible[at] = free.union(&self.not_surely_booked(side, pool, now_ms));
-            let transits = self.departures_of(side, pool).chain(self.acknowledged(ledger));
-            sight.transits.extend(transits.map(|transit| (at, transit)));
         }
         sight
     }
 
-    /// What has left a pool, and isn't among the [`Inventory::acknowledged`].
-    pub fn departures(&self, ledger: LedgerId, pool: &PoolDigest) -> impl Iterator<Item = Transit> {
-        self.find_pool(ledger, pool).into_iter().flat_map(|(side, pool)| self.departures_of(side, pool))
+    /// What a partition must have received, so that no unit of a pool is on its way there. Departures are forgotten once
+    /// they are acknowledged, but the gateway may not have seen them arrive yet.
+    pub fn last_departure(&self, ledger: LedgerId, pool: &PoolDigest, to: PartitionId) -> Transit {
+        let count = self.side(ledger).and_then(|side| {
+            let (side, key) = (&side.state, side.state.channel_key(to));
+            let left = side.pools.find(pool).and_then(|pool| side.summary.departures.last(pool, key));
+            left.max(side.summary.channels.get(&key).map(|channel| channel.acknowledged_as_seen()))
+        });
+        Transit { ledger, from: self.partition, to, count: count.unwrap_or(0) }
     }
 
-    fn departures_of(&self, side: &Side, pool: u32) -> impl Iterator<Item = Transit> {
-        side.summary.departures.of(pool).map(|sent| self.transit(side, sent))
-    }
-
-    /// Departures are forgotten once they are acknowledged, but the gateway may not have seen them arrive yet.
-    pub fn acknowledged(&self, ledger: LedgerId) -> impl Iterator<Item = Transit> {
-        self.side(ledger).into_iter().flat_map(move |side| {
-            let channels = side.state.summary.channels.iter();
-            channels.map(move |(&to, channel)| self.transit(&side.state, (to, channel.acknowledged_as_seen())))
-        })
-    }
-
-    fn transit(&self, side: &Side, (to, count): (PartitionId, u64)) -> Transit {
-        Transit { ledger: side.ledger, from: self.partition, to: side.resolve(to), count }
+    /// The partitions to which the latest block has channels, but for a base chain's opened ones, which may be thousands.
+    pub fn listed_channels(&self, ledger: LedgerId) -> impl Iterator<Item = PartitionId> {
+        let all = self.side(ledger).into_iter().flat_map(|side| side.state.summary.channels.keys().copied());
+        all.take_while(|peer| !peer.is_opened())
     }
 
     /// At a base chain: the other partitions that may have units of a pool.

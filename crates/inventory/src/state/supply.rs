@@ -39,15 +39,12 @@ impl Side {
         releases.into_iter().flatten().map(|(_, run)| run).collect()
     }
 
-    /// Notes the departures among a mirrored block's `effects`. It has sent transfers to the peers `sent_to`.
-    pub(crate) fn note_departures<T>(&mut self, effects: &[(u32, Change, T)], sent_to: &[PartitionId]) {
-        // A pool may become shared while its units are on their way.
-        let left = effects.iter().filter(|(_, change, _)| *change == Change::Leave);
-        let left: Vec<_> = left.take_while(|_| !sent_to.is_empty()).map(|&(pool, ..)| pool).collect();
+    /// Notes the departures among a mirrored block's `effects`. It `sends` to these peers, each up to a count of transfers.
+    pub(crate) fn note_departures<T>(&mut self, effects: &[(u32, Change, T)], sends: Vec<(PartitionId, u64)>) {
         let SideSummary { departures, channels, .. } = &mut self.summary;
         departures.sweep(self.pools.time_ms, |to| channels[&to].acknowledged_as_seen());
-        for (pool, to) in left.into_iter().flat_map(|pool| sent_to.iter().map(move |&to| (pool, to))) {
-            departures.note(pool, to, channels[&to].head.sent);
-        }
+        // A pool may become shared while its units are on their way.
+        let left = effects.iter().filter(|(_, change, _)| *change == Change::Leave);
+        departures.note(left.map(|&(pool, ..)| pool), sends);
     }
 }

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chimera_ops::Author;
-use chimera_types::{Alias, Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Secret, Served};
+use chimera_types::{Alias, Applied, BLOCK_WORK_MAX, Concerns, Execution, Footprint, Header, Served};
 
 use crate::extracts::extract::{BookNews, Extract, Holder, Part, Party, Public, Sequel, SideNews};
 use crate::extracts::keys::Keys;
-use crate::extracts::mirror::Mirror;
+use crate::extracts::mirror::{Mirror, Stir};
 use crate::extracts::{effects, shares};
 use crate::inventory::{Executed, Inventory};
 use crate::policy::expiry::{DUE_AT_ONCE_MS, EXPIRY_POOLS_MAX};
@@ -33,7 +33,7 @@ const RECORD_BYTES: u64 = 32;
 const DEADLINE_BYTES: u64 = 128;
 
 impl Side {
-    fn mirror(&mut self, news: SideNews, secrets: &[Secret]) -> Result<(), String> {
+    fn mirror(&mut self, news: SideNews, Mirror { secrets, stirs, .. }: &mut Mirror) -> Result<(), String> {
         if !self.pools.try_pruning(&news.pruned) {
             return Err("the extract prunes pools that aren't retired".into());
         }
@@ -45,10 +45,22 @@ impl Side {
         if !self.pools.try_changes(&effects) {
             return Err("the extract has a change that is impossible".into());
         }
-        let mut sent_to = Vec::new();
+        *stirs = stirs.take().and_then(|mut stirs| {
+            let gaining = self.summary.holders.gaining(&news.star.holders)?;
+            let touched = effects.chunk_by(|one, next| one.0 == next.0).map(|own| (own[0].0, false));
+            let all = touched.chain(gaining.into_iter().filter(|&pool| self.pools.has(pool)).map(|pool| (pool, true)));
+            let ledger = self.ledger;
+            stirs.extend(all.map(|(pool, has_new_holder)| Stir {
+                ledger,
+                pool: self.pools.digest(pool),
+                has_new_holder,
+            }));
+            Some(stirs)
+        });
+        let mut sends = Vec::new();
         for (Alias(peer), status) in news.channels {
             let channel = self.mirrored_channel(peer);
-            sent_to.extend((status.head.sent > channel.head.sent).then_some(peer));
+            sends.extend((status.head.sent > channel.head.sent).then_some((peer, status.head.sent)));
             channel.mirror(status);
         }
         let summary = &mut self.summary;
@@ -65,7 +77,7 @@ impl Side {
             end_retelling(&mut summary.rewinds);
         }
         news.lapsed.into_iter().for_each(|hold| summary.lapses.insert(hold.0, self.pools.time_ms));
-        self.note_departures(&effects, &sent_to);
+        self.note_departures(&effects, sends);
         Ok(())
     }
 }
@@ -133,13 +145,16 @@ impl Inventory {
                     .is_err()
         };
         let positions: Vec<_> = extract.parts.iter().filter(is_owed).map(|(position, _)| *position).collect();
+        let mirror = self.mirror.as_mut().ok_or("a validator takes no extracts")?;
         for (part, news) in place.parts.iter().zip(sides) {
-            self.sides[part.slot].state.mirror(news, self.mirror.as_ref().map_or(&[], |mirror| &mirror.secrets))?;
+            self.sides[part.slot].state.mirror(news, mirror)?;
         }
         if let Sequel::RewindTo(cut, tail) = &sequel {
             Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.tails).insert(cut.plan, tail.clone());
         }
         if let Sequel::Rewind(cut) | Sequel::RewindTo(cut, _) = &sequel {
+            // A recovery takes back the counts of channels too.
+            mirror.stirs = None;
             Arc::make_mut(&mut self.sides[place.parts[0].slot].state.summary.rewinds).push(cut.clone());
         }
         for (part, link) in place.parts.iter().zip(&draft.links) {

@@ -259,9 +259,11 @@ fn a_gateway_knows_that_units_are_on_their_way_though_their_pool_was_shared_only
     let (chain, mut gateway) = (world.main(), Gateway::new(&[acme()]));
     chain.commit(rules);
     gateway.follow(chain, tip(chain));
-    let (_, bundle) = crate::pulling::compile(&crate::pulling::rooms_by_air("a", 1));
     let moved = chain.app.sent_so_far(HOTEL, NETWORK.partition_named("air+hotel").unwrap());
-    assert!(moved.count > 0 && gateway.app.sight(&bundle, HOTEL, 0).transits.contains(&(1, moved)));
+    assert!(
+        moved.count > 0
+            && gateway.app.last_departure(HOTEL, &chimera_ops::wire::PoolDigest::of("room"), moved.to) == moved
+    );
 }
 
 /// Only one from before rules 4 can have a later deadline of its own.

@@ -76,7 +76,7 @@ impl Read {
                 false => Progress::Answer(Answer::error(None, shut_out(view.shared, self.home))),
             };
         }
-        let is_open = view.peers(view.ledgers()[0]).any(|peer| peer == self.home);
+        let is_open = view.network.knows(self.home) && view.replica.app().has_peer(view.ledgers()[0], self.home);
         if is_open || self.awaits_introduction.is_some() {
             let since = *self.awaits_introduction.get_or_insert_with(Instant::now);
             return match crate::introduction::pursue(view.shared, view.network, self.home, since) {
