@@ -15,6 +15,7 @@ from processes import cpu_seconds
 from streams import Stream, each, key, open_history
 
 POOLS_PER_OPERATION = 1_024
+REGIONS = ["eu-central", "eu-west", "us-east", "us-west"]
 Ledgers = tuple[str, ...]
 
 
@@ -68,12 +69,14 @@ class Hub:
 
 
 @contextmanager
-def hub_with(partners: int, args: argparse.Namespace, *flags: str) -> Iterator[Hub]:
+def hub_with(partners: int, args: argparse.Namespace, *flags: str, wan: bool = False) -> Iterator[Hub]:
+    """With `wan` the validators are in four regions."""
     names = [f"p{number:02}" for number in range(partners)]
-    rows = [f"name,region,hub,{','.join(names)}", *(f"{name},eu-west,10{',10' * partners}" for name in "abcd")]
+    places = zip("abcd", REGIONS if wan else ["eu-west"] * 4, strict=True)
+    rows = [f"name,region,hub,{','.join(names)}", *(f"{name},{at},10{',10' * partners}" for name, at in places)]
     with tempfile.TemporaryDirectory(prefix="hub-", dir=args.scratch.resolve()) as work:
         network = Path(work, "network.csv")
         network.write_text("\n".join([*rows, ""]))
         all_flags = ["--network", str(network), "--no-restart", *flags]
-        with running(args.chimera.resolve(), Path(work, "net"), all_flags, wan=False) as net:
+        with running(args.chimera.resolve(), Path(work, "net"), all_flags, wan) as net:
             yield Hub(net, names)

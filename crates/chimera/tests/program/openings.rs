@@ -1,6 +1,7 @@
 //! Combinations that nobody has set up, on a network whose genesis has only base chains.
 
 mod checks;
+mod crowds;
 mod outcomes;
 mod reads;
 mod recalls;
@@ -40,7 +41,7 @@ fn up_with(network: &str, marketplaces: &str) -> Net {
     let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
     std::fs::write(&file, network).unwrap();
     let net = Net::up_empty(&["--network", file.path().to_str().unwrap(), "--marketplaces", marketplaces]);
-    for ledger in LEDGERS.into_iter().filter(|ledger| network.contains(ledger)) {
+    for ledger in network.lines().take(1).flat_map(|head| head.split(',').skip(2)) {
         operate(
             &net,
             ledger,

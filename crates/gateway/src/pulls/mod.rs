@@ -47,6 +47,8 @@ use crate::view::Context;
 
 /// How often tasks that wait are looked at for their time's sake.
 const REVIEW_INTERVAL_MS: u64 = 25;
+/// Those that wait for a block need a look only when their source may have fallen silent.
+const BLOCK_WAIT_MS: u64 = 500;
 /// A booking is tried for this long from its first turn even if its client doesn't wait, and after that only while it does.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// While more than this many wait in a partition, none outlasts that. Each takes room that others need to pull.
@@ -82,6 +84,8 @@ pub struct Pulls {
     /// Something has happened that a task may wait for.
     has_news: bool,
     next_review_ms: u64,
+    /// When the first of the waiting tasks needs a look.
+    wake_ms: Option<u64>,
     #[expect(clippy::vec_box, reason = "tasks travel in boxes")]
     forwarded: BTreeMap<PartitionId, Vec<Box<PullTask>>>,
     #[expect(clippy::vec_box, reason = "writes travel in boxes")]
@@ -209,7 +213,12 @@ impl Pulls {
             task.write.wait_ms = task.write.wait_ms.saturating_sub(context.now_ms);
         }
         match progress {
-            Progress::Wait => self.waiting.push(task),
+            Progress::Wait => {
+                let look_ms = if task.awaits_block() { context.now_ms + BLOCK_WAIT_MS } else { 0 };
+                let wake_ms = task.write.reply.as_ref().map_or(look_ms, |_| look_ms.min(task.write.wait_ms));
+                self.wake_ms = self.wake_ms.into_iter().chain([wake_ms]).min();
+                self.waiting.push(task)
+            }
             Progress::Forward(partition) => self.forwarded.entry(partition).or_default().push(task),
             Progress::Book => {
                 task.write.permit.resume();
@@ -225,14 +234,21 @@ impl Pulls {
         self.mapper.follow_blocks(context);
         self.senders.iter_mut().flat_map(BTreeMap::values_mut).for_each(|sender| sender.observe(output, context));
         self.gains.observe(output, context.replica.app());
-        self.has_news |=
-            matches!(output, Output::Executed { .. } | Output::Decided { .. } | Output::ReadsFresh | Output::Restored);
+        self.has_news |= matches!(
+            output,
+            Output::Executed { .. }
+                | Output::Decided { .. }
+                | Output::Dropped(_)
+                | Output::ReadsFresh
+                | Output::Restored
+        );
     }
 
     pub fn turn(&mut self, peers: Peers, context: &mut Context) {
         self.has_news |= self.mapper.turn(context);
         let is_time = context.now_ms >= self.next_review_ms;
         if std::mem::take(&mut self.has_news) || is_time {
+            self.wake_ms = None;
             self.waiting.drain(..).for_each(|mut task| self.due.push(task.rank(), task));
         }
         if is_time {
@@ -299,7 +315,7 @@ impl Pulls {
 
     pub fn deadline_ms(&self) -> Option<u64> {
         let review =
-            if !self.due.is_empty() { Some(0) } else { (!self.waiting.is_empty()).then_some(self.next_review_ms) };
+            if !self.due.is_empty() { Some(0) } else { self.wake_ms.map(|wake_ms| wake_ms.max(self.next_review_ms)) };
         let senders = self.senders.iter().flat_map(BTreeMap::values).filter_map(Sender::deadline_ms);
         senders.chain(review).chain(self.mapper.deadline_ms()).min()
     }

@@ -317,6 +317,13 @@ impl PullTask {
         }
     }
 
+    /// Whether it waits for a block of this partition, which brings a turn. Only time can end such a wait otherwise.
+    pub(super) fn awaits_block(&self) -> bool {
+        use Step::*;
+        let step = self.steps.last().map(|(_, step)| step);
+        matches!(step, Some(Hear(..) | HearRecall(..) | HearTally(..) | Count(..) | Await(_) | AwaitDecided(_)))
+    }
+
     /// Whether the gateway has all that the ledger had decided here when the booking first came by.
     pub(super) fn is_up_to_date(&mut self, ledger: LedgerId, context: &mut Context) -> bool {
         let read = *self.pulling().reads.entry(context.partition).or_insert_with(|| context.replica.begin_read());

@@ -68,6 +68,10 @@ impl Channels {
         self.ends.iter()
     }
 
+    pub fn last_peer(&self) -> Option<PartitionId> {
+        self.ends.last().map(|(&peer, _)| peer)
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &PartitionId> {
         self.ends.keys()
     }

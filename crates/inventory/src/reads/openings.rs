@@ -103,8 +103,8 @@ impl Inventory {
 
     /// Whether this is a mirror that knows some side only by its alias.
     pub fn has_hidden_sides(&self) -> bool {
-        let last = self.sides[0].decided().summary.channels.iter().next_back();
-        last.is_some_and(|(peer, _)| peer.is_alias() && peer.serial() > self.openings().aliases.count())
+        let last = self.sides[0].decided().summary.channels.last_peer();
+        last.is_some_and(|peer| peer.is_alias() && peer.serial() > self.openings().aliases.count())
     }
 
     /// Whether one of those may have only these members, since the account hasn't declared them all.
