@@ -50,6 +50,8 @@ pub struct Pulling {
     pub promised: Option<Box<dyn Send + Sync>>,
     /// A base chain has refused it units that seemed free there.
     pub is_rebuffed: bool,
+    /// It visits all holders that are in doubt, however many.
+    pub is_thorough: bool,
     pub rounds: usize,
     pub pulls: u32,
     /// By partition, the read that it began when it first came there.
@@ -88,6 +90,7 @@ impl Pulling {
             begun: Instant::now(),
             promised: None,
             is_rebuffed: false,
+            is_thorough: false,
             rounds,
             pulls,
             reads,

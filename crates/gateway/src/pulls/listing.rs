@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use chimera_types::{LedgerId, PartitionId};
 
-use super::sender::DARK_AFTER_MS;
 use super::task::{Peers, PullTask, Step};
 use crate::holders::Holders;
 use crate::shared::{Asker, Demand, Gap, Shortlist};
@@ -16,14 +15,16 @@ use crate::view::Context;
 
 /// In so many rounds it tries only a few of the holders that have units.
 const SAMPLING_ROUNDS: usize = 2;
+/// Holders settle sooner, unless they are silent or the pool is busy. Other units than its own may then be in doubt for ever.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 impl PullTask {
     fn demand(&mut self, context: &Context) -> Demand {
         let (home, pulling) = (self.home, self.pulling());
         let (since, now) = (pulling.begun, Instant::now());
-        let asker = match now < since + Duration::from_millis(DARK_AFTER_MS) {
-            true => Asker::Booking((pulling.rounds <= SAMPLING_ROUNDS).then_some(home)),
-            false => Asker::LateBooking,
+        let asker = match pulling.is_thorough {
+            true => Asker::LateBooking,
+            false => Asker::Booking((pulling.rounds <= SAMPLING_ROUNDS).then_some(home)),
         };
         Demand { since, now, wall_ms: context.wall_ms, asker }
     }
@@ -70,6 +71,10 @@ impl PullTask {
 
     /// Whether all pools that had this gap or an earlier one still have such a one.
     pub(super) fn awaits_holders(&mut self, ledger: LedgerId, last: Gap, context: &Context) -> bool {
+        let pulling = self.pulling();
+        if !pulling.is_thorough && pulling.begun.elapsed() >= PATIENCE {
+            pulling.is_thorough = context.shared.atlases.of(ledger).lock().take_turn(Instant::now());
+        }
         let demand = self.demand(context);
         let mut pools = self.round.gaps.iter().filter(|&(&(own, _), &had)| own == ledger && had <= last);
         pools.all(|(&(_, pool), _)| {

@@ -12,13 +12,14 @@ use chimera_ops::wire::PoolDigest;
 use chimera_types::{Height, LedgerId, PartitionId};
 use parking_lot::Mutex;
 
-use crate::shared::{Atlas, Shared, Standing};
+use super::sender::DARK_AFTER_MS;
+use crate::shared::{Atlas, FEW, Shared, Standing};
 use crate::view::Context;
 
 /// A round costs each of its holders some microseconds, so the next waits a millisecond for every ten.
 const HOLDERS_PER_MS: u64 = 10;
-/// Then a round ends without the holders that have yet to answer, and requests visit those.
-const ROUND_MAX_MS: u64 = 500;
+/// So often a round sees whether only a few holders have yet to answer. It then ends, and requests visit those.
+const STRAGGLER_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Mapper {
@@ -36,10 +37,22 @@ pub(super) struct Mapper {
 
 struct Round {
     began: Instant,
-    ends_ms: u64,
+    next_look_ms: u64,
+    gives_up_ms: u64,
     pools: BTreeSet<PoolDigest>,
     is_done: Arc<AtomicBool>,
     confirmation: Confirmation,
+}
+
+impl Round {
+    /// The heights of the holders that have answered, if it is over.
+    fn result(&mut self, now_ms: u64) -> Option<BTreeMap<PartitionId, Height>> {
+        (self.is_done.load(SeqCst) || now_ms >= self.next_look_ms).then_some(())?;
+        self.next_look_ms = now_ms + STRAGGLER_MS;
+        let all = self.confirmation.heights();
+        let heights = BTreeMap::from_iter(all.iter().filter_map(|&(holder, height)| Some((holder, height?))));
+        (all.len() <= heights.len() + FEW || now_ms >= self.gives_up_ms).then_some(heights)
+    }
 }
 
 impl Mapper {
@@ -96,12 +109,12 @@ impl Mapper {
         self.follow_blocks(context);
         let (&[(ledger, ref atlas)], Some(node)) = (&self.atlases[..], context.shared.node()) else { return false };
         let (now_ms, count) = (context.now_ms, self.rounds.len());
-        for round in self.rounds.extract_if(.., |round| round.is_done.load(SeqCst) || now_ms >= round.ends_ms) {
-            let heights = round.confirmation.heights().into_iter().filter_map(|(id, height)| Some((id, height?)));
-            let heights = heights.collect();
+        self.rounds.retain_mut(|round| {
+            let Some(heights) = round.result(now_ms) else { return true };
             atlas.lock().end_round(round.began, &round.pools, &heights);
             context.shared.atlases.round_ends.notify_waiters();
-        }
+            false
+        });
         let has_ended = self.rounds.len() < count;
         self.wants_round = atlas.lock().wants_round();
         if self.wants_round && now_ms >= self.next_round_ms {
@@ -113,13 +126,14 @@ impl Mapper {
                 flag.store(true, SeqCst);
                 _ = bell.send(base, ());
             });
-            self.rounds.push(Round { began, ends_ms: now_ms + ROUND_MAX_MS, pools, is_done, confirmation });
+            let (next_look_ms, gives_up_ms) = (now_ms + STRAGGLER_MS, now_ms + DARK_AFTER_MS);
+            self.rounds.push(Round { began, next_look_ms, gives_up_ms, pools, is_done, confirmation });
         }
         has_ended
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        self.rounds.iter().map(|round| round.ends_ms).chain(self.wants_round.then_some(self.next_round_ms)).min()
+        self.rounds.iter().map(|round| round.next_look_ms).chain(self.wants_round.then_some(self.next_round_ms)).min()
     }
 }
 

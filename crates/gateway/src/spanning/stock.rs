@@ -93,12 +93,13 @@ impl Site {
         };
         let mut how = (consistency, wait_max);
         let (mut stock, token) = loop {
-            let round_end = span.shared().atlases.round_ends.notified();
             let found: (Stock, _) = self.probe(span, (look.clone(), items), how).await?;
-            if !found.0.gaps.values().any(|&gap| gap == Gap::Unconfirmed) {
+            let unconfirmed = found.0.gaps.iter().filter(|(_, gap)| **gap == Gap::Unconfirmed);
+            let unconfirmed = Vec::from_iter(unconfirmed.map(|(&pool, _)| pool));
+            if unconfirmed.is_empty() {
                 break found;
             }
-            timeout_at(span.deadline, timeout(LOOK_GAP, round_end)).await.map(drop).or(Err(errors::unconfirmed()))?;
+            timeout_at(span.deadline, self.await_round(span, &unconfirmed)).await.or(Err(errors::unconfirmed()))?;
             // It has passed its barrier.
             how.0 = Consistency::Local;
         };
@@ -108,6 +109,18 @@ impl Site {
         let capped = Arc::from_iter(capped.map(|(digest, _)| pools[digest].clone()));
         (stock.held, stock.token) = (self.held(span, capped).await?, token);
         Ok(stock)
+    }
+
+    async fn await_round(self, span: &Span, pools: &[PoolDigest]) {
+        let (atlases, atlas) = (&span.shared().atlases, span.shared().atlases.of(self.ledger));
+        loop {
+            let round_end = atlases.round_ends.notified();
+            if !pools.iter().any(|pool| atlas.lock().awaits_round(pool, self.since)) {
+                return;
+            }
+            // No round ends if the base chain starts afresh.
+            _ = timeout(LOOK_GAP, round_end).await;
+        }
     }
 
     pub async fn probe<T: Default + Send + 'static>(

@@ -14,10 +14,17 @@ use crate::storage::Tree;
 /// 128 neighbouring pools, and a partition.
 type Word = (u32, Alias);
 
+/// So many consecutive aliases form a group.
+const GROUP: u64 = 16;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = sum_up)]
 pub struct Holders {
     /// A bit for each pool.
     words: Tree<Word, u128>,
+    /// The same for each group, by its first alias. Most holders of a pool's neighbours are passed over that way.
+    #[borsh(skip)]
+    groups: Tree<Word, u128>,
     /// These count as holders of all pools below a number, since nobody knows which they have had: before rules 4, or
     /// before a recovery.
     presumed: Arc<BTreeMap<Alias, u32>>,
@@ -36,17 +43,43 @@ pub struct HolderNews {
     stocked: Vec<Alias>,
 }
 
+fn set(words: &mut Tree<Word, u128>, word: Word, bits: u128) {
+    match bits {
+        0 => _ = words.remove_mut(&word),
+        _ => words.insert_mut(word, bits),
+    }
+}
+
 fn bit(pool: u32) -> u128 {
     1 << (pool % u128::BITS)
 }
 
+/// The first and the last word of a word's group. A listed partition is alone in its own.
+fn group_of((pools, Alias(partition)): Word) -> [Word; 2] {
+    let first = partition.serial() / GROUP * GROUP;
+    [first, first + (GROUP - 1)].map(|end| (pools, Alias(partition.with_serial(end))))
+}
+
 impl Holders {
+    fn members(&self, word: Word) -> impl Iterator<Item = (Alias, u128)> {
+        let [first, last] = group_of(word);
+        self.words.range(first..=last).map(|(&(_, partition), &bits)| (partition, bits))
+    }
+
+    fn sum_up(&mut self) {
+        for (&word, bits) in self.words.iter() {
+            let [first, _] = group_of(word);
+            let all = self.groups.get(&first).unwrap_or(&0) | bits;
+            self.groups.insert_mut(first, all);
+        }
+    }
+
     /// Those that have been made holders of this very pool.
     pub fn listed(&self, pool: u32) -> impl Iterator<Item = Alias> {
-        let words = self
-            .words
-            .range((pool / u128::BITS, Alias(PartitionId::MIN))..=(pool / u128::BITS, Alias(PartitionId::MAX)));
-        words.filter(move |(_, bits)| **bits & bit(pool) != 0).map(|(&(_, partition), _)| partition)
+        let [first, last] = [PartitionId::MIN, PartitionId::MAX].map(|end| (pool / u128::BITS, Alias(end)));
+        let groups = self.groups.range(first..=last).filter(move |(_, bits)| **bits & bit(pool) != 0);
+        let words = groups.flat_map(|(&word, _)| self.members(word));
+        words.filter(move |(_, bits)| bits & bit(pool) != 0).map(|(partition, _)| partition)
     }
 
     pub fn lists(&self, pool: u32, partition: Alias) -> bool {
@@ -94,11 +127,16 @@ impl Holders {
 
     fn edit(&mut self, word: Word, edit: impl FnOnce(u128) -> u128) {
         let old = self.words.get(&word).copied().unwrap_or(0);
-        match edit(old) {
-            new if new == old => return,
-            0 => _ = self.words.remove_mut(&word),
-            new => self.words.insert_mut(word, new),
+        let (new, [group, _]) = (edit(old), group_of(word));
+        if new == old {
+            return;
         }
+        set(&mut self.words, word, new);
+        let all = match old & !new {
+            0 => self.groups.get(&group).unwrap_or(&0) | new,
+            _ => self.members(word).fold(0, |all, (_, bits)| all | bits),
+        };
+        set(&mut self.groups, group, all);
         Arc::make_mut(&mut self.changed).0.insert(word);
     }
 
@@ -131,5 +169,36 @@ impl Holders {
         news.words.into_iter().for_each(|(word, bits)| self.edit(word, |_| bits));
         news.presumed.into_iter().for_each(|presumed| self.presumed = presumed);
         news.stocked.into_iter().for_each(|partition| self.note_stocked(partition));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_groups_hide_no_holder_also_in_a_snapshot(steps in vec((0..8u8, 126..131u32, 0..40u16), 0..100)) {
+            let (mut holders, mut expected) = (Holders::default(), BTreeSet::new());
+            for (step, pool, number) in steps {
+                let alias = if number < 3 { Alias(PartitionId::listed(number)) } else { Alias::numbered(1, number.into()) };
+                match step {
+                    0 => {
+                        holders.forget(pool);
+                        expected.retain(|&(own, _)| own != pool);
+                    }
+                    1 => holders = borsh::from_slice(&borsh::to_vec(&holders).unwrap()).unwrap(),
+                    _ => {
+                        holders.add(pool, alias);
+                        expected.insert((pool, alias));
+                    }
+                }
+                let listed = (126..131).flat_map(|pool| holders.listed(pool).map(move |alias| (pool, alias)));
+                prop_assert_eq!(Vec::from_iter(listed), Vec::from_iter(expected.iter().copied()));
+            }
+        }
     }
 }

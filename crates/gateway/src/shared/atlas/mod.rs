@@ -30,6 +30,8 @@ use self::watch::{Watch, Word};
 
 /// A pool that no request has named for between once and twice this long is watched no more.
 const WATCH_LIFE: Duration = Duration::from_secs(30);
+/// So a crowd that has waited for long can't make its wait longer still.
+const TURN_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Atlases {
@@ -56,6 +58,8 @@ pub struct Atlas {
     /// The pools that wait for the next round.
     wanted: BTreeSet<PoolDigest>,
     swept: Option<Instant>,
+    /// When a booking last got its turn to visit all holders that are in doubt.
+    last_turn: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -193,6 +197,20 @@ impl Atlas {
     /// Whether a request for a watched pool goes by a survey that all share.
     pub fn is_surveyed(&self, pool: &PoolDigest, demand: Demand) -> bool {
         self.watches[pool].is_surveyed(demand)
+    }
+
+    /// Whether a booking may become an [`Asker::LateBooking`].
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        let is_due = self.last_turn.is_none_or(|last| now >= last + TURN_INTERVAL);
+        self.last_turn = if is_due { Some(now) } else { self.last_turn };
+        is_due
+    }
+
+    /// Whether a request that began then has asked for a round, which has yet to end.
+    pub fn awaits_round(&self, pool: &PoolDigest, since: Instant) -> bool {
+        self.watches.get(pool).is_some_and(|watch| {
+            watch.confirmed < Some(since) && (watch.asked >= Some(since) || self.wanted.contains(pool))
+        })
     }
 
     pub fn wants_round(&self) -> bool {

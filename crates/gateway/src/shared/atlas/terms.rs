@@ -63,7 +63,7 @@ pub enum Asker {
     /// It would rather wait than visit many holders that are about to settle. If it names a holder, it tries only a few of
     /// those that have units, from that one on.
     Booking(Option<PartitionId>),
-    /// It has waited long enough, and deals with each holder that is in doubt by itself.
+    /// It has waited long enough and has had its turn, so it deals with each holder that is in doubt by itself.
     LateBooking,
 }
 

@@ -9,7 +9,7 @@ fn room() -> PoolDigest {
 }
 
 fn holder(number: usize) -> PartitionId {
-    PartitionId::opened(&[0, number as LedgerId + 1], 0).unwrap()
+    PartitionId::opened(&[0, 1], number as u64).unwrap()
 }
 
 fn stir() -> [Stir; 1] {
@@ -175,6 +175,7 @@ fn a_booking_waits_for_many_unsettled_holders_unless_they_are_solo_or_it_is_late
     let since = gateway.now;
     assert_eq!(gateway.book(), (vec![], Some(Gap::InFlux)));
     assert_eq!(gateway.list(since, Asker::LateBooking), (many.clone(), None));
+    assert_eq!([0, 0, 1].map(|turns| gateway.atlas.take_turn(since + turns * TURN_INTERVAL)), [true, false, true]);
     gateway.report(0, Standing { is_joint: false, ..AT_REST }, (Shelf::Unsettled, 0));
     assert_eq!(gateway.book(), (many, None));
 }
