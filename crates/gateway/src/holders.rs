@@ -74,7 +74,7 @@ impl BaseChain for Holders<'_> {
 
     fn version(&self) -> Option<u64> {
         let app = self.view.replica.app();
-        (!app.is_forked(self.ledger)).then(|| app.sides_version())
+        (!app.is_forked(self.ledger)).then(|| app.holders_version())
     }
 
     fn sent(&self, holder: PartitionId) -> u64 {

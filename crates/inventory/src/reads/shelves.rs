@@ -55,7 +55,7 @@ impl Inventory {
     }
 
     /// At a base chain: grows whenever it learns what an alias stands for, or [stocks](Inventory::has_stocked) a further partition.
-    pub fn sides_version(&self) -> u64 {
+    pub fn holders_version(&self) -> u64 {
         let side = &self.sides[0];
         let names = [&side.state.summary, &side.decided().summary].map(|own| own.openings.aliases.count());
         names[0] + names[1] + side.decided().summary.holders.stocked_count()

@@ -5,11 +5,12 @@ use rustix::process::Signal;
 use super::outcomes::{said, share, stay};
 use super::*;
 
+/// With three regions the first marketplace has two gateways.
 const FIVE: &str = "name,region,air,bus,car,hotel,rail
 a,eu-west,1,1,1,1,1
 b,eu-west,1,1,1,1,1
 c,us-east,1,1,1,1,1
-d,us-east,1,1,1,1,1";
+d,us-west,1,1,1,1,1";
 const ROOMS: usize = 10;
 
 /// Guests of the first marketplace have asked for ten rooms in 14 partitions. Returns the winners' partners.
