@@ -37,6 +37,13 @@ pub struct Sent {
     served_ms: u64,
 }
 
+impl Sent {
+    /// When its partition counts as stalled, unless it has finished.
+    pub fn stalls_at_ms(&self) -> u64 {
+        self.at_ms + STALLED_FROM_MS + 1
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Window {
     /// The work that fits.

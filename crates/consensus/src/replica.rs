@@ -308,7 +308,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }
 
-    fn set_clock(&mut self, now: Now) {
+    /// Every input does this. A driver does it before it submits or reads between those.
+    pub fn set_clock(&mut self, now: Now) {
         self.cx.now = now;
         self.detector.on_clock(&self.cx);
     }

@@ -81,6 +81,12 @@ impl<R> Handle<R> {
         mailbox.send(request)
     }
 
+    /// Gives a partition's hook a turn, and its replica none. Returns whether the partition is running.
+    pub fn call_hook(&self, partition: PartitionId) -> bool {
+        let doors = || self.0.doors.read().unwrap_or_else(PoisonError::into_inner);
+        !self.0.setbacks.has(partition) && doors().get(&partition).is_some_and(|mailbox| mailbox.call_hook())
+    }
+
     /// A client waits for a partition to catch up or to merge, so that goes before other upkeep.
     pub fn hasten(&self, partition: PartitionId) {
         self.0.openers.hasten(partition);

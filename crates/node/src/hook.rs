@@ -28,7 +28,8 @@ pub trait Hook: Send + 'static {
     /// Sees every output, in order, except messages and snapshot jobs.
     fn output(&mut self, replica: &mut Replica, output: &Output, now: Now);
 
-    /// Runs after each turn's outputs and requests.
+    /// Runs after each turn's outputs and requests. It also runs alone, at its deadline or when it is
+    /// [called](crate::Handle::call_hook).
     fn turn(&mut self, replica: &mut Replica, now: Now);
 
     /// Whether a block that is executed, and not yet decided, calls for a turn.

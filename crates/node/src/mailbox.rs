@@ -32,11 +32,21 @@ pub(crate) struct Calls {
 #[derive(Clone)]
 pub struct Bell(PartitionId, Arc<Mutex<Wire>>);
 
+/// What a visit must include. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Call {
+    /// A look at its frames and finished writes, which seldom call for more.
+    Look,
+    /// Its hook's turn. Most of what clients ask gives the replica nothing to do.
+    Serve,
+    Turn,
+}
+
 #[derive(Default)]
 struct Wire {
     worker: Option<Arc<Calls>>,
-    /// Set until the next visit: whether that must include a turn.
-    call: Option<bool>,
+    /// Set until the next visit.
+    call: Option<Call>,
     /// Since when its worker has owed it that visit.
     called_at: Option<Instant>,
     /// It has something to do once its log is synced. A listed vote is sent by the worker, and needs no visit.
@@ -46,12 +56,11 @@ struct Wire {
 impl Bell {
     /// Gives the partition a turn.
     pub fn ring(&self) {
-        self.call(true);
+        self.call(Call::Turn);
     }
 
-    /// Has it look at its frames and finished writes, which seldom call for a turn.
     pub(crate) fn nudge(&self) {
-        self.call(false);
+        self.call(Call::Look);
     }
 
     pub(crate) fn await_sync(&self, awaits_sync: bool) {
@@ -64,10 +73,10 @@ impl Bell {
         }
     }
 
-    fn call(&self, wants_turn: bool) {
+    pub(crate) fn call(&self, call: Call) {
         let mut wire = self.1.lock();
         let earlier = wire.call;
-        wire.call = earlier.max(Some(wants_turn));
+        wire.call = earlier.max(Some(call));
         if let Some(worker) = wire.worker.clone().filter(|_| earlier.is_none()) {
             wire.called_at = Some(Instant::now());
             drop(wire);
@@ -81,11 +90,10 @@ impl Bell {
         self.1.lock().worker = Some(worker);
     }
 
-    /// Returns whether it was rung.
-    pub(crate) fn answer(&self) -> bool {
+    pub(crate) fn answer(&self) -> Call {
         let mut wire = self.1.lock();
         wire.called_at = None;
-        wire.call.take() == Some(true)
+        wire.call.take().unwrap_or(Call::Look)
     }
 
     pub(crate) fn called_at(&self) -> Option<Instant> {
@@ -158,6 +166,13 @@ impl<R> Mailbox<R> {
         }
         self.bell.ring();
         Ok(())
+    }
+
+    /// Returns false once the partition has stopped.
+    pub fn call_hook(&self) -> bool {
+        let is_open = self.requests.lock().is_some();
+        self.bell.call(Call::Serve);
+        is_open
     }
 
     pub fn next_request(&self) -> Option<R> {

@@ -26,7 +26,7 @@ use crate::kinds::KindCounter;
 use crate::last_votes::LastVotes;
 use crate::launcher::{Birth, Launcher};
 use crate::load::Load;
-use crate::mailbox::{Calls, Mailbox};
+use crate::mailbox::{Call, Calls, Mailbox};
 use crate::old_handovers::Keeper;
 use crate::peers::Peers;
 use crate::report::{Report, routine};
@@ -55,6 +55,7 @@ pub(crate) struct Partition<H: Hook> {
     replica: SharedReplica,
     /// When the next turn is due, unless an input calls for one.
     turn_at: Duration,
+    hook_at: Duration,
     is_on_probation: bool,
     pub users: Users,
     /// All sides that this process has opened here have begun.
@@ -217,6 +218,7 @@ impl<H: Hook> Partition<H> {
             hook,
             replica,
             turn_at: Duration::ZERO,
+            hook_at: Duration::MAX,
             has_begun: false,
             is_recorded: false,
             has_decided: false,
@@ -296,35 +298,54 @@ impl<H: Hook> Partition<H> {
     /// Most inputs are votes, questions and finished syncs, which call for no turn. The worker wakes on cold caches, where a
     /// turn that finds nothing to do costs more than any of those.
     fn work(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
-        let is_rung = self.mailbox.bell.answer();
+        let call = self.mailbox.bell.answer();
+        let is_rung = call == Call::Turn;
         if self.id.is_opened() && (is_rung || !self.has_begun) && !self.launcher.mirrors() {
             self.has_begun = self.launcher.begin_sides(replica, self.now());
         }
-        if is_rung {
+        if call >= Call::Serve {
             self.launcher.shared.reads.attend(replica, self.now());
         }
         self.release_synced(replica, &mut tools.links)?;
         self.take_inputs(replica, tools, events);
-        if self.handle_outputs(replica, tools)?
-            || is_rung
-            || replica.wants_tick()
-            || self.started.elapsed() >= self.turn_at
-        {
+        let mut needs_turn = self.handle_outputs(replica, tools)? || is_rung || self.is_turn_due(replica);
+        if !needs_turn && (call == Call::Serve || self.started.elapsed() >= self.hook_at) {
+            needs_turn = self.serve(replica, tools)? || self.is_turn_due(replica);
+        }
+        if needs_turn {
             self.tend_former(replica)?;
             let is_unfinished = self.turn(replica, tools)?;
             if self.must_stop(replica)? {
                 return Ok(Next::Stop);
             }
             self.turn_at = if is_unfinished { Duration::ZERO } else { self.deadline(replica) };
+            self.hook_at = self.hook.deadline().unwrap_or(Duration::MAX);
         }
         self.report.turn(replica, self.started.elapsed());
         Ok(Next::Visit(self.next_visit(replica)))
+    }
+
+    fn is_turn_due(&self, replica: &Replica) -> bool {
+        replica.wants_tick() || self.started.elapsed() >= self.turn_at
+    }
+
+    /// A turn of the hook alone. Returns whether its outputs call for a whole one.
+    fn serve(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
+        let now = self.now();
+        replica.set_clock(now);
+        self.hook.turn(replica, now);
+        (self.users.can_wait, self.users.is_awaited) = (replica.can_wait(), replica.is_awaited());
+        let has_news = self.handle_outputs(replica, tools)?;
+        self.turn_at = self.turn_at.min(replica.deadline());
+        self.hook_at = self.hook.deadline().unwrap_or(Duration::MAX);
+        Ok(has_news)
     }
 
     fn next_visit(&mut self, replica: &mut Replica) -> Option<Instant> {
         self.turn_at = replica.decision_due().map_or(self.turn_at, |overdue_at| overdue_at.min(self.turn_at));
         let chores = [
             (!self.own_messages.is_empty()).then_some(Duration::ZERO),
+            Some(self.hook_at),
             self.storage.deadline(replica.disk_mut()),
             self.keeper.deadline(self.started),
             self.report.deadline(),
@@ -388,7 +409,7 @@ impl<H: Hook> Partition<H> {
             self.relayer.as_ref().and_then(Relayer::deadline),
             self.is_on_probation.then_some(self.opened_at + PROBATION),
         );
-        [self.hook.deadline(), relayer, probation].into_iter().flatten().fold(replica.deadline(), Duration::min)
+        [relayer, probation].into_iter().flatten().fold(replica.deadline(), Duration::min)
     }
 
     /// Returns whether work is left for another turn at once.
@@ -482,7 +503,7 @@ impl<H: Hook> Partition<H> {
     }
 
     /// Sends first, and then tells the hook. Returns whether that calls for a turn, as a convoy's block doesn't while no client
-    /// waits here.
+    /// waits here. Reads turn fresh only just before the hook's own.
     fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
         replica.disk_mut().check().map_err(anyhow::Error::msg)?;
         self.last_votes.iter_mut().try_for_each(|votes| votes.shrink(replica))?;
@@ -532,7 +553,10 @@ impl<H: Hook> Partition<H> {
             self.hook.output(replica, output, now);
         }
         let is_light = || replica.is_lent() && !self.hook.awaits_blocks();
-        Ok(news.iter().any(|output| !(matches!(output, Output::Executed { .. }) && is_light())))
+        Ok(news.iter().any(|output| match output {
+            Output::Executed { .. } => !is_light(),
+            other => !matches!(other, Output::ReadsFresh),
+        }))
     }
 
     fn show_openings(&mut self, sets: &Sets, have_changed: bool) {

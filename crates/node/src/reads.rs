@@ -10,6 +10,7 @@ use chimera_types::{Height, Identity, LedgerId, PartitionId, encode};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::launcher::Launcher;
+use crate::mailbox::Call;
 use crate::{Handle, Hook, Replica, random};
 
 pub(crate) struct SharedReads {
@@ -137,7 +138,7 @@ impl<H: Hook> Launcher<H> {
     }
 
     fn ring(&self, partitions: impl IntoIterator<Item = PartitionId>) {
-        partitions.into_iter().filter_map(|partition| self.bell(partition)).for_each(|bell| bell.ring());
+        partitions.into_iter().filter_map(|partition| self.bell(partition)).for_each(|bell| bell.call(Call::Serve));
     }
 }
 

@@ -169,7 +169,7 @@ impl Reads {
         }
     }
 
-    /// Tells a replica which of its reads are fresh, and whom it must write to. It then needs a turn.
+    /// Tells a replica which of its reads are fresh, and whom it must write to. Its outputs must then be taken.
     pub fn attend<A: Application, D: Disk>(&mut self, replica: &mut Replica<A, D>, now: Now) {
         let id = replica.sets().partition();
         let is_posted = self.table.row(id).is_some_and(|row| replica.has_posted(row));

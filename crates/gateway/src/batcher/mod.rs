@@ -31,7 +31,7 @@ const SEAL_INTERVAL_MS: RangeInclusive<u64> = 2..=20;
 const BATCHES_PER_BLOCK: u64 = 5;
 /// Blocks are also rare when there is little to do. The least time between them grows only with the validators who pay for a batch.
 const BATCHES_PER_INTERVAL_MIN: u32 = 2;
-/// How often a batcher with writes in flight looks at all of them.
+/// How often a batcher with writes in flight looks at all of them, at most.
 const REVIEW_INTERVAL_MS: u64 = 50;
 
 /// Once a write is in a batcher, its `wait_ms` counts from the service's time 0.
@@ -225,7 +225,11 @@ impl Batcher {
 
     pub fn deadline_ms(&self) -> Option<u64> {
         let seal = self.awaits_seal().then_some(self.next_seal_ms);
-        seal.into_iter().chain(self.needs_review().then_some(self.next_review_ms)).min()
+        // While the gate is wide open and nobody waits for room, a review finds nothing until some batch is late.
+        let late_at = |batch: &Batch| if batch.abandoned { 0 } else { batch.expires_ms.min(batch.sent.stalls_at_ms()) };
+        let is_pacing = self.backlog.is_narrowed() || !self.backlog.is_empty();
+        let review = if is_pacing && self.needs_review() { Some(0) } else { self.batches.values().map(late_at).min() };
+        seal.into_iter().chain(review.map(|at_ms| at_ms.max(self.next_review_ms))).min()
     }
 
     pub fn take_unanswered(&mut self) -> impl Iterator<Item = Unanswered> {

@@ -136,7 +136,7 @@ impl<'a> Intake<'a> {
         while let Some((partition, mut bucket)) = by_partition.pop_first() {
             let Bucket { jobs, inline_reads } = &mut bucket;
             if !inline_reads.is_empty() {
-                self.router.read_inline((&self.network, partition), inline_reads, jobs, outbox);
+                self.router.take_along((&self.network, partition), inline_reads.drain(..), outbox);
             }
             if !jobs.is_empty() {
                 self.router.send(partition, jobs, outbox);

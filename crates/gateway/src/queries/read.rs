@@ -256,7 +256,8 @@ impl Read {
     /// Whether it is local, and short enough to keep the partition's thread waiting.
     pub fn is_inline(&self) -> bool {
         (self.consistency, self.assurance) == (Consistency::Local, Assurance::Full)
-            && matches!(self.subject, Subject::Pool { .. })
+            && (matches!(self.subject, Subject::Pool { .. })
+                || matches!(self.op(), Some(Operation::Search(search)) if !search.pools.is_empty()))
     }
 
     pub fn step(mut self, patient: bool, view: ReadView) -> Progress {

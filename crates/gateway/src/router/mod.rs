@@ -2,6 +2,7 @@
 
 mod inbox;
 mod index;
+mod inline;
 mod job;
 mod parked;
 mod readiness;
@@ -16,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use chimera_node::{Connected, Handle, Refused};
+use chimera_node::{Connected, Handle};
 use chimera_ops::{ErrorCode, OpError};
 use chimera_types::{LedgerId, Network, PartitionId};
 use parking_lot::Mutex;
@@ -29,10 +30,9 @@ pub use self::route::Route;
 use self::routes::Routes;
 pub use self::synopsis::{Blank, Finding, KeyTag, Sought, Synopsis};
 pub use self::writes::WriteKind;
-use crate::queries::{Query, Step, TURN, Task};
+use crate::queries::Query;
 use crate::reply::Outbox;
 use crate::shared::{Phase, Shared};
-use crate::view::ReadView;
 use crate::workflows::Workflow;
 use crate::{errors, troubles};
 use chimera_admission::Gates;
@@ -139,7 +139,7 @@ impl Router {
         };
         let must_wake = inbox.put(jobs);
         self.turn_away(jobs, errors::overloaded, outbox);
-        if must_wake && self.shared.node().is_none_or(|node| node.send(partition, ()) == Err(Refused::NotRunning(()))) {
+        if must_wake && self.shared.node().is_none_or(|node| !node.call_hook(partition)) {
             inbox.take(jobs);
             self.park(partition, jobs, outbox);
         }
@@ -180,34 +180,6 @@ impl Router {
     fn turn_away(&self, jobs: &mut Vec<Job>, error: impl Fn() -> OpError, outbox: &mut Outbox) {
         for (reply, answer) in jobs.drain(..).filter_map(|job| job.turn_away(&self.shared.network(), error())) {
             outbox.post(reply, answer);
-        }
-    }
-
-    /// Answers local reads of pools on this thread, if the partition's is asleep. Those that are left become `jobs`.
-    pub fn read_inline(
-        &self,
-        (network, partition): (&Network, PartitionId),
-        reads: &mut Vec<Query<Workflow>>,
-        jobs: &mut Vec<Job>,
-        outbox: &mut Outbox,
-    ) {
-        let route = self.route(partition);
-        let lent = route.replica.read();
-        let Some(replica) = lent.as_ref().and_then(|replica| replica.try_lock()) else {
-            return jobs.extend(reads.drain(..).map(Job::Query));
-        };
-        let (is_lagging, is_shut_out) = (route.lagging.load(Relaxed), route.shut_out.load(Relaxed));
-        let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging, is_shut_out };
-        let start = Instant::now();
-        for query in reads.drain(..) {
-            if start.elapsed() >= TURN {
-                jobs.push(Job::Query(query));
-                continue;
-            }
-            match query.task.step(&query.reply, true, view) {
-                Step::Answer(answer) => outbox.post(query.reply, answer),
-                Step::Wait(task) | Step::Forward(_, task) => jobs.push(Job::Query(Query { task, ..query })),
-            }
         }
     }
 

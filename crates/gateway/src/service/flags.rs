@@ -21,6 +21,8 @@ const LAG_MAX_MS: u64 = 1_000;
 pub(super) struct Flags {
     due_ms: u64,
     is_invalid: bool,
+    /// The replica has had a tick since the last look.
+    has_ticked: bool,
     behind_since_ms: Option<u64>,
     is_lagging: bool,
     is_shut_out: bool,
@@ -45,6 +47,10 @@ impl Flags {
         self.backlog.stuck_since()
     }
 
+    pub fn note_tick(&mut self) {
+        self.has_ticked = true;
+    }
+
     pub fn invalidate(&mut self) {
         (self.due_ms, self.is_invalid) = (0, true);
     }
@@ -56,7 +62,8 @@ impl Flags {
     /// Returns whether that was due. A gateway `is_unknown` if validators say that they accept none of its keys.
     pub fn refresh(&mut self, route: &Route, is_unknown: bool, context: &mut Context) -> bool {
         // A dormant replica brings no further turn.
-        if context.now_ms < self.due_ms && !context.replica.is_dormant() {
+        let may_be_last = std::mem::take(&mut self.has_ticked) && context.replica.is_dormant();
+        if context.now_ms < self.due_ms && !may_be_last {
             return false;
         }
         (self.due_ms, self.is_invalid) = (context.now_ms + REFRESH_INTERVAL_MS, false);

@@ -241,7 +241,7 @@ impl Turn<'_> {
         reporter.turn(route, batchers, roster, context);
         indexer.turn(&self.router.index, route, queries.in_touch_until_ms(), context);
         while let Some((partition, forwarded)) = queries.take_forwarded() {
-            self.router.send(partition, &mut forwarded.map(Job::Query).collect(), context.outbox);
+            self.router.take_along((context.network, partition), forwarded, context.outbox);
         }
     }
 }
@@ -288,6 +288,7 @@ impl Hook for Service {
     fn collect(&mut self, replica: &mut Replica, now: Now) {
         // Certificates leave before the replica goes on to its other work.
         self.outbox.flush();
+        self.flags.note_tick();
         self.network = self.router.shared().network();
         self.enter(replica, now).collect();
     }
@@ -303,6 +304,7 @@ impl Hook for Service {
     fn turn(&mut self, replica: &mut Replica, now: Now) {
         // Certificates leave before anything else is done.
         self.outbox.flush();
+        self.network = self.router.shared().network();
         let mut turn = self.enter(replica, now);
         turn.collect();
         turn.work();

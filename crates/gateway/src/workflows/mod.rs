@@ -46,6 +46,17 @@ pub fn turn_away(write: Write, view: ReadView) -> Option<Query<Workflow>> {
     Some(Query { task, wait_ms: write.wait_ms, reply, permit: write.permit })
 }
 
+impl Workflow {
+    /// Whether its next step needs no barrier, and is short enough to keep the partition's thread waiting.
+    pub fn is_inline(&self) -> bool {
+        match self {
+            Workflow::Read(read) => read.is_inline(),
+            Workflow::Search(_) | Workflow::Untold(_) => true,
+            Workflow::Gate(_) | Workflow::Arrival(_) | Workflow::Appeal(_) => false,
+        }
+    }
+}
+
 impl From<Stage> for Workflow {
     fn from(stage: Stage) -> Workflow {
         match stage {
