@@ -73,6 +73,12 @@ impl Context {
         self.sets().ledgers()
     }
 
+    /// The member whose set in the genesis or its charter is the largest, and among equals the first.
+    pub fn anchor(&self) -> LedgerId {
+        let size = |ledger: &LedgerId| std::cmp::Reverse(self.config.network.ledger(*ledger).set.validators.len());
+        self.ledgers().iter().copied().min_by_key(size).expect("a partition has a ledger")
+    }
+
     /// The ledgers whose latest set has this replica's key.
     pub fn mine(&self) -> &[LedgerId] {
         self.members.mine()

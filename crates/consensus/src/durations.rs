@@ -252,6 +252,11 @@ pub const RECALL_INTERVAL: Duration = ms(2_000);
 /// How long a process lets reads gather after a round, for each validator that it has asked, and at most.
 pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
 pub const ROUND_REST_MAX: Duration = ms(25);
+/// A gateway verifies a base chain's decision that nobody waits for no sooner than this after the last.
+pub const DEFERRAL_GAP: Duration = ms(400);
+/// How long it keeps a convoy's block: one with news of its own parties, so that it may share a pairing, and any other, for
+/// the next list of tips.
+pub const PARCEL_KEPT: [Duration; 2] = [ms(25), ms(1_200)];
 /// How long after its round trip an answer is overdue.
 pub const ANSWER_LATE_BY: Duration = ms(100);
 /// How long after the last read a replica still asks.
@@ -340,6 +345,7 @@ mod tests {
             (&CROWDED_BY, "an average can reach the threshold"),
             (&[HEARTBEAT, STANDBY_HEARTBEAT, BUSY_FOR], "a standby gets the last heartbeats of a busy spell"),
             (&[RENEWAL_INTERVAL, READER_LEASE, FOLLOWER_LEASE / 2], "a subscription is renewed before it lapses"),
+            (&[SETTLE_INTERVAL, PARCEL_KEPT[1], DOUBTED_AFTER], "a gateway waits for tips, and doesn't seem behind"),
             (&[2 * VERDICT_QUESTION_INTERVAL, VERDICT_QUESTION_LIFETIME], "a question outlasts one lost repeat"),
             (&[FETCH_GRACE, FEED_PATIENCE, FETCH_TIMEOUT], "a block on its way is awaited before a fetch could fail"),
             (&[FETCH_TIMEOUT, SOURCE_TURN[0], SOURCE_TURN[1]], "a source that helps is asked again"),

@@ -31,6 +31,7 @@
 //! | `gossip/` | statuses and subscriptions |
 //! | `reader.rs`, `reads/` | a replica's linearizable reads, and the questions and answers of all of a process's |
 //! | `followers.rs`, `credentials.rs`, `extracts.rs` | the gateways that follow a validator, and what they are sent in place of blocks |
+//! | `deferral.rs` | the decisions that a gateway has yet to verify, since nobody waits for them |
 //! | `schedule.rs`, `durations.rs` | when the next tick is due, and the table of every wait |
 //! | `convoy/` | a process's engine for convoys, which attends its replicas |
 //! | `lookout.rs`, `upkeep.rs` | for a whole process: who is alive, and when each partition may do its upkeep |
@@ -42,6 +43,7 @@ mod config;
 mod context;
 pub mod convoy;
 mod credentials;
+mod deferral;
 mod disclosure;
 mod durations;
 mod duties;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Entry, Identity, LedgerId};
+use chimera_types::{Entry, Height, Identity, LedgerId};
 
 use crate::Output;
 use crate::acceptor::{Chains, Mark};
@@ -13,7 +13,8 @@ use crate::durations::{READER_ACTIVE_FOR, READER_RECENT_FOR};
 use crate::facts::Facts;
 use crate::outbox::Outbox;
 use crate::reads::{Pace, Roster, Row, Word};
-use crate::safety::read_index::Heights;
+use crate::safety::chain::Chain;
+use crate::safety::read_index::{BySlot, Heights};
 
 const INTERVALS_BETWEEN_ROUNDS_MAX: u32 = 2;
 /// More rounds in the network's longest round trip would shorten a read by little.
@@ -28,8 +29,8 @@ pub(crate) struct Reader {
     /// The id of the last read. Those that begin between two rows share one.
     read: u64,
     begun_at: Option<Duration>,
-    /// When an answer last had a height that this replica hadn't decided.
-    outdone_at: Option<Duration>,
+    /// When an answer last had a height that this replica hadn't decided, and the highest of late.
+    outdone: Option<(Duration, BySlot<Height>)>,
     /// The last read that each ledger has confirmed.
     fresh: BTreeMap<LedgerId, u64>,
     /// Those beside the members who may ask, ascending.
@@ -48,8 +49,13 @@ impl Reader {
     }
 
     /// Whether reads may be waiting for blocks, and not just for answers.
-    pub fn needs_news(&self, cx: &Context) -> bool {
-        self.outdone_at.is_some_and(|at| cx.now.monotonic < at + 2 * READER_RECENT_FOR)
+    pub fn needs_news(&self, cx: &Context, chain: &Chain) -> bool {
+        let is_lacked = |(&ledger, height): (&LedgerId, Height)| chain.decided(ledger).0 < height;
+        self.claimed(cx).is_some_and(|heights| cx.ledgers().iter().zip(heights).any(is_lacked))
+    }
+
+    fn claimed(&self, cx: &Context) -> Option<BySlot<Height>> {
+        self.outdone.filter(|(at, _)| cx.now.monotonic < *at + 2 * READER_RECENT_FOR).map(|(_, heights)| heights)
     }
 
     pub fn is_fresh(&self, id: u64, ledger: LedgerId) -> bool {
@@ -123,7 +129,8 @@ impl Reader {
 
     pub fn hear(&mut self, cx: &Context, outbox: &mut Outbox, word: &Word) {
         if word.is_outdone {
-            self.outdone_at = Some(cx.now.monotonic);
+            let before = self.claimed(cx).unwrap_or_default();
+            self.outdone = Some((cx.now.monotonic, std::array::from_fn(|slot| before[slot].max(word.claimed[slot]))));
         }
         for (&ledger, read) in cx.ledgers().iter().zip(word.fresh).filter(|&(_, read)| read > 0) {
             if !self.is_fresh(read, ledger) {

@@ -5,6 +5,7 @@ mod archive;
 mod cargo;
 mod damage;
 mod dormancy;
+mod following;
 mod listed;
 mod loans;
 mod newcomers;
@@ -30,7 +31,8 @@ use crate::acceptor::Chains;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
-use crate::durations::{BUSY_STEP, IN_TOUCH_FOR};
+use crate::deferral::Deferral;
+use crate::durations::{BUSY_STEP, IN_TOUCH_FOR, RELAXED_STEP};
 use crate::duties::Asker;
 use crate::executor::Executor;
 use crate::extracts::Extracts;
@@ -90,6 +92,7 @@ pub struct Replica<A, D> {
     ancestry: Ancestry,
     chain: Chain,
     credentials: Credentials,
+    deferral: Deferral,
     detector: FailureDetector,
     executor: Executor,
     extracts: Extracts,
@@ -133,7 +136,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             self.heed(&from, &message);
         }
-        self.schedule.want_tick_if(!is_known || !message.is_light());
+        self.schedule.want_tick_if(!is_known || !(message.is_light() || self.is_light_for_follower(&message)));
         if is_known && message.asks_for_decisions() {
             self.prove_decision();
         }
@@ -272,6 +275,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if facts!(self).excused_until().is_none() || self.reader.is_recent(&self.cx) {
             self.prove_decision();
         }
+        deciding!(self).verify_deferred();
         storing!(self).prune();
         storing!(self).review_quota();
         counting!(self).audit_due();
@@ -303,7 +307,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let look_at = |&ledger| self.pacemaker.next_look_at(&self.cx, &self.detector, ledger);
         let next_offer = || Some(self.mempool.next_offer_at()?.saturating_sub(now.monotonic).max(BUSY_STEP));
         let is_unpressed = || self.only_awaits_lone_block() || self.is_in_sweep();
-        let step = || if is_unpressed() { next_offer() } else { Some(self.slowed(BUSY_STEP)) };
+        // A gateway has no vote to time. A failed leader or source brings its step forward.
+        let usual = if self.cx.mirrors && !self.fetcher.is_fetching() { RELAXED_STEP } else { BUSY_STEP };
+        let step = || if is_unpressed() { next_offer() } else { Some(self.slowed(usual)) };
         let busy_step = self.is_busy().then(step).flatten();
         self.schedule.on_tick(now.monotonic, busy_step, self.cx.served().iter().filter_map(look_at).min());
     }
@@ -351,6 +357,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let sooner = [
             self.aggregator.deadline(),
+            self.deferral.deadline(),
             leading::deadline(facts!(self), &*self.app, &self.proposer, &self.mempool),
             self.reader.has_unposted_read().then_some(now),
             self.ancestry.deadline(),
@@ -674,6 +681,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),
+            deferral: Deferral::default(),
             detector: FailureDetector::default(),
             executor: Executor::new(&cx, &tree),
             chain: Chain::new(tree),

@@ -19,6 +19,14 @@ pub struct Applied {
     pub has_outcomes: bool,
 }
 
+/// What an unchecked extract claims to have for a follower's parties.
+pub struct Glance {
+    /// The hashes of their entries.
+    pub entries: Vec<Hash>,
+    /// Whether it changes any of their records or rights.
+    pub has_news: bool,
+}
+
 /// `keys` are those that have vouched for a follower, and `snapshot` the pieces of a manifest.
 pub trait Views {
     /// At a validator: all that the follower may know of an executed block, with its proof against the header. There is
@@ -43,6 +51,11 @@ pub trait Views {
     /// At a follower: like [`crate::Application::execute`]. An error shows that the extract was forged, or that a part
     /// of it was withheld. It says nothing of the block.
     fn apply(&mut self, header: &Header, extract: &[u8]) -> Result<Applied, String>;
+
+    /// At a follower: tells whether a block can wait. It can't if this gives `None`.
+    fn glance(&self, _extract: &[u8]) -> Option<Glance> {
+        None
+    }
 
     /// At a follower whose log has lost an extract that it had applied: checks another copy, and returns what to log.
     fn recheck(&self, block: &Hash, extract: &[u8]) -> Option<Bytes>;

@@ -63,18 +63,17 @@ impl Signing {
     }
 }
 
-/// Some sums of one convoy, which are verified together.
+/// Some sums, which are verified together.
 pub struct Check {
-    pub(super) convoy: ConvoyId,
-    pub(super) kind: Kind,
+    /// Their convoy and kind, unless they are from a follower's deliveries.
+    pub(super) voyage: Option<(ConvoyId, Kind)>,
     /// Each with its signers' set and its list's digest.
     pub(super) sums: Vec<(Arc<Committee>, Hash, Sum)>,
 }
 
 /// For [`super::Convoys::on_checked`].
 pub struct Checked {
-    pub(super) convoy: ConvoyId,
-    pub(super) kind: Kind,
+    pub(super) voyage: Option<(ConvoyId, Kind)>,
     pub(super) verdicts: Vec<(Sum, Option<Attested>)>,
 }
 
@@ -83,7 +82,7 @@ impl Check {
         let claims = self.sums.iter().map(|(committee, digest, sum)| claim(committee, *digest, sum));
         let verdicts = Attested::by_pairing(&Vec::from_iter(claims));
         let sums = self.sums.into_iter().map(|(.., sum)| sum);
-        Checked { convoy: self.convoy, kind: self.kind, verdicts: sums.zip(verdicts).collect() }
+        Checked { voyage: self.voyage, verdicts: sums.zip(verdicts).collect() }
     }
 }
 

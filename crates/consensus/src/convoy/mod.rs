@@ -23,7 +23,7 @@
 //! | `summing.rs` | an aggregator's sums |
 //! | `scrutiny.rs` | an aggregator's votes, for evidence and for restarted voters |
 //! | `berths.rs` | what a peer can make an engine keep, and for which signals it pays |
-//! | `following.rs` | a follower's deliveries |
+//! | `following.rs` | a follower's deliveries, until it needs them verified |
 
 mod absences;
 mod arithmetic;
@@ -51,6 +51,7 @@ pub use self::arithmetic::{Check, Checked, Signed, Signing};
 use self::berths::{Berths, EarlyShares};
 pub use self::berths::{CAPTAIN_BYTES_MAX, EARLY_BYTES_MAX, PRETENDER_BYTES_MAX};
 use self::captain::Captain;
+use self::following::Depot;
 use self::manifest::Manifest;
 use self::reigns::Reigns;
 use self::scrutiny::Scrutiny;
@@ -167,6 +168,7 @@ pub struct Convoys {
     berths: Berths,
     early: EarlyShares,
     scrutiny: Scrutiny,
+    depot: Depot,
     errands: Errands,
 }
 
@@ -180,8 +182,8 @@ impl Convoys {
             (secret.identity(), Keyring { scheme: network.scheme(), secret: secret.clone(), keys: BTreeMap::new() });
         let own =
             Own { network, secret: secret.into(), me, nonce, beat, round_trip_max, keys, faulty: BTreeSet::new() };
-        let (reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands) = Default::default();
-        Convoys { own, reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, errands }
+        let (reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, depot, errands) = Default::default();
+        Convoys { own, reigns, captain, voyages, stirred, awaited, berths, early, scrutiny, depot, errands }
     }
 
     /// Takes a replica's news, and gives it its own. That may call for another turn of it, by [`Replica::wants_tick`].
@@ -190,6 +192,9 @@ impl Convoys {
         if let Some((ledger, term)) = replica.base_term() {
             replica.serve_captain(self.is_captain());
             return self.set_base_term(ledger, term, now);
+        }
+        if self.depot.has(id) && replica.needs_parcels() {
+            self.depot.hasten(id, now.monotonic);
         }
         let Some((anchor, are_sets_new)) = replica.anchor_set() else { return };
         let seat = |is_new: bool| (is_new.then(|| replica.captains()), replica.validators().collect());
@@ -221,6 +226,7 @@ impl Convoys {
     /// The process no longer runs a partition.
     pub fn forget(&mut self, id: PartitionId) {
         self.reigns.forget(id);
+        self.depot.forget(id);
     }
 
     /// Whether a signal is part of the ordinary work on convoys, and can cost little unless it is real. A driver asks once
@@ -232,10 +238,11 @@ impl Convoys {
             }
             Signal::Shares { .. } => self.reigns.is_voter(&from),
             Signal::Sums { convoy, .. } => self.berths.pace_sums(*convoy, from),
-            // A false decision counts against its sender, and a true one is news only once.
+            // A false decision counts against its sender, and a true one is news only once. Tips that are none cost nothing.
             Signal::Delivery { parcels, .. } => {
                 let is_news = |it: &Parcel| fleet.visit(it.partition, |own| own.lacks_decision(&it.decision.statement));
-                self.reigns.is_voter(&from) && !parcels.iter().filter_map(is_news).any(|is_news| !is_news)
+                let are_tips = parcels.iter().all(|parcel| parcel.block.is_none());
+                self.reigns.is_voter(&from) && (are_tips || parcels.iter().filter_map(is_news).any(|is_news| is_news))
             }
             _ => false,
         }
@@ -270,7 +277,8 @@ impl Convoys {
         self.stirred = others;
     }
 
-    pub fn on_checked(&mut self, Checked { convoy, kind, verdicts }: Checked) {
+    pub fn on_checked(&mut self, Checked { voyage, verdicts }: Checked) {
+        let Some((convoy, kind)) = voyage else { return self.depot.on_verdicts(verdicts) };
         if let Some(voyage) = self.voyages.get_mut(&convoy) {
             voyage.on_verdicts(kind, verdicts, &mut self.errands);
             self.stirred.insert(convoy);
@@ -325,7 +333,7 @@ impl Convoys {
                     self.captain.on_lacks(convoy, from, kind, lists, voyage);
                 }
             }
-            Signal::Delivery { convoy, parcels } => following::on_delivery(turn, from, convoy, parcels),
+            Signal::Delivery { convoy, parcels } => self.depot.on_delivery(turn, from, convoy, parcels),
             Signal::AskReign(partition) => self.reigns.on_question(turn, from, partition),
             Signal::Awaits(partition) => self.reigns.on_awaits(turn, from, partition),
             Signal::Reign { ledger, term } => self.reigns.on_reign(from, ledger, term),
@@ -345,13 +353,18 @@ impl Convoys {
     pub fn deadline(&self) -> Duration {
         let voyages = self.voyages.values().filter_map(|voyage| voyage.deadline);
         let stirred = (!self.stirred.is_empty()).then_some(Duration::ZERO);
-        voyages.chain(stirred).chain(self.captain.deadline(&self.voyages)).fold(self.reigns.deadline(), Duration::min)
+        voyages
+            .chain(stirred)
+            .chain(self.depot.deadline())
+            .chain(self.captain.deadline(&self.voyages))
+            .fold(self.reigns.deadline(), Duration::min)
     }
 
     /// Does whatever the inputs since the last tick, or the time, call for.
     pub fn tick(&mut self, fleet: &mut impl Fleet, now: Now) {
         let turn = &mut Turn { own: &mut self.own, fleet, errands: &mut self.errands, now };
         self.reigns.tick(turn);
+        self.depot.tick(turn);
         for manifest in self.captain.tick(turn, &mut self.reigns, &self.voyages) {
             self.stirred.insert(manifest.head.id);
             self.voyages.insert(manifest.head.id, Voyage::new(manifest, now.monotonic));

@@ -292,7 +292,7 @@ impl Voyage {
             let attested = Vec::from_iter(cargo.ballot.sets.iter().filter_map(|set| sums[set].attested.as_ref()));
             is_handed[leaf] = true;
             turn.change(cargo.partition, |replica| {
-                let parcels = (kind == Kind::TwoA && !is_tips).then(|| replica.parcels(&quorum));
+                let parcels = (kind == Kind::TwoA).then(|| replica.parcels(&quorum, is_tips));
                 parcels.into_iter().flatten().for_each(|(to, parcel)| deliveries.entry(to).or_default().push(parcel));
                 replica.take_quorum(sums[&cargo.ballot.sets[0]].from, quorum, need, &attested, now).then_some(())
             });
@@ -323,7 +323,7 @@ impl Voyage {
                 open.push((roster.committee.clone(), lists[set].digest(*kind), heard.sum.clone()));
             }
         }
-        turn.errands.checks.extend((!open.is_empty()).then_some(Check { convoy: head.id, kind: *kind, sums: open }));
+        turn.errands.checks.extend((!open.is_empty()).then_some(Check { voyage: Some((head.id, *kind)), sums: open }));
     }
 
     pub fn on_verdicts(&mut self, kind: Kind, verdicts: Vec<(Sum, Option<Attested>)>, errands: &mut Errands) {

@@ -150,7 +150,7 @@ pub struct Sum {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {
     pub partition: PartitionId,
-    /// As the follower may see it. One that no frame holds is left out, and then fetched.
+    /// As the follower may see it. One that no frame holds is left out, and then fetched. So is a tip.
     pub block: Option<Arc<Block>>,
     pub decision: Quorum,
 }

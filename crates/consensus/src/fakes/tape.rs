@@ -82,6 +82,8 @@ pub struct Tape {
     pub extract_bytes: Option<usize>,
     /// The last such blocks.
     pub long_blocks: [Hash; 8],
+    /// Whether extracts concern none of their follower's parties.
+    pub are_foreign: bool,
     /// The last blocks that have a [`Command::FalseImport`].
     pub false_imports: [Hash; 4],
     /// With `extract_bytes` and this, followers are offered snapshots. It is the length of their guides.
@@ -110,6 +112,7 @@ impl Default for Tape {
             has_pulled: false,
             extract_bytes: None,
             long_blocks: [Hash::ZERO; 8],
+            are_foreign: false,
             false_imports: [Hash::ZERO; 4],
             guide_bytes: None,
             piece_bytes: 1,
@@ -264,6 +267,10 @@ impl Views for Tape {
         let execution =
             Execution { results: header.results.clone(), frozen: None, ..self.execute(&header.draft, &[])? };
         Ok(Applied { execution, entries: Vec::new(), has_outcomes: true })
+    }
+
+    fn glance(&self, _: &[u8]) -> Option<chimera_types::Glance> {
+        Some(chimera_types::Glance { entries: Vec::new(), has_news: !self.are_foreign })
     }
 
     fn forget_extracts(&mut self, _: Height) {}

@@ -86,6 +86,10 @@ impl Subscriptions {
         }
     }
 
+    pub fn is_feeder(&self, peer: &Identity) -> bool {
+        self.sources.get(peer) == Some(&true)
+    }
+
     pub fn on_proposal(&mut self, from: &Identity) {
         self.feeds.values_mut().filter(|feed| feed.source == *from).for_each(|feed| feed.proposals += 1);
     }
@@ -135,7 +139,11 @@ impl Subscriptions {
             let is_new =
                 (cx.config.partition.is_opened() && self.heartbeat_at.is_none()) || cx.members.is_lent(&ballot);
             let is_usable = |peer: &Identity| is_spare(peer) && !detector.is_suspected(cx, peer);
-            let neighbour = || placement.members().filter(is_usable).min_by_key(|peer| cx.round_trip_to(peer));
+            // One validator of the anchor then feeds it all blocks of a convoy, in one frame. Each follower draws its own.
+            let is_partner = |peer: &Identity| cx.sets().latest(cx.anchor()).weight_of(peer) == 0;
+            let draw = |peer: &Identity| [0, 1, 2, 3].map(|at| peer.0[at] ^ cx.me.0[at]);
+            let rank = |peer: &Identity| (cx.round_trip_to(peer), is_partner(peer), draw(peer));
+            let neighbour = || placement.members().filter(is_usable).min_by_key(rank);
             let feeder = is_new.then(neighbour).flatten().unwrap_or(feeder);
             let source = has_failed(&feeder).then(spare).flatten().unwrap_or(feeder);
             sources.insert(source, true);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chimera_types::Identity;
+use chimera_types::{Height, Identity};
 
 use super::{Claim, Peers, Roster, Row, Word};
 use crate::durations::{ANSWER_LATE_BY, READER_ACTIVE_FOR, READER_RECENT_FOR, RECALL_INTERVAL};
@@ -31,7 +31,8 @@ pub(super) struct Inquiry {
     /// Since when a seat has answered without a height for a slot. One that can't rejoin a dark ledger still answers for
     /// the others.
     missing_since: BTreeMap<(usize, usize), Duration>,
-    outdone_at: Option<Duration>,
+    /// When the replica was last called since it is behind, and the heights that it has been called for since.
+    outdone: Option<(Duration, BySlot<Height>)>,
     word: Word,
     /// The replica needs a turn for that.
     pub has_news: bool,
@@ -178,9 +179,11 @@ impl Inquiry {
             self.index.on_answer(round, (seat, slot), claim.height);
             if Some(claim.height) > row.heights[slot].decided {
                 self.word.is_outdone = true;
-                if self.outdone_at.is_none_or(|at| now >= at + READER_RECENT_FOR) {
-                    (self.outdone_at, self.has_news) = (Some(now), true);
-                }
+                self.word.claimed[slot] = self.word.claimed[slot].max(claim.height);
+                self.outdone.take_if(|(at, _)| now >= *at + READER_RECENT_FOR);
+                self.has_news |= self.outdone.is_none_or(|(_, told)| told[slot] < claim.height);
+                let (_, told) = self.outdone.get_or_insert((now, BySlot::default()));
+                told[slot] = told[slot].max(claim.height);
             }
         }
         self.count(row);

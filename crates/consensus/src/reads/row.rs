@@ -52,8 +52,9 @@ pub(crate) struct Pace {
 pub(crate) struct Word {
     /// The last read that each ledger has confirmed, or 0.
     pub fresh: BySlot<u64>,
-    /// An answer had a height that it hasn't decided.
+    /// An answer had a height that it hasn't decided. These are the highest such.
     pub is_outdone: bool,
+    pub claimed: BySlot<Height>,
     /// The validators that it has yet to tell that it reads.
     pub to_greet: Vec<Identity>,
     /// Those that hold its reads up. They may have forgotten it, or either may lack news.

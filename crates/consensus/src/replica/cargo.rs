@@ -4,9 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{
-    Application, Ballot, Block, Committee, Disk, Hash, Identity, Kind, LedgerId, Quorum, Statement, VoteSalt,
-};
+use chimera_types::{Application, Ballot, Block, Disk, Identity, Kind, LedgerId, Quorum, Statement, VoteSalt};
 
 use super::Replica;
 use crate::convoy::{Cargo, Parcel};
@@ -285,16 +283,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
     }
 
-    /// A decided block, as each follower that this validator feeds may see it.
-    pub(crate) fn parcels(&mut self, decision: &Quorum) -> Vec<(Identity, Parcel)> {
+    /// A decided block, as each follower that this validator feeds may see it. They have had a tip's block before.
+    pub(crate) fn parcels(&mut self, decision: &Quorum, is_tip: bool) -> Vec<(Identity, Parcel)> {
         // It may have had no step since a lease ran out.
         contacts!(self).end_leases();
         // A subscription outlasts the right to follow, and even a decision tells of a block.
         let mut to = Vec::from_iter(self.followers.subscribers(true));
         to.retain(|peer| egress!(self).takes_part(peer));
         let partition = self.cx.config.partition;
-        if to.is_empty() {
-            return Vec::new();
+        if to.is_empty() || is_tip {
+            let parcel = |follower| (follower, Parcel { partition, block: None, decision: decision.clone() });
+            return to.into_iter().map(parcel).collect();
         }
         let blocks = Vec::from_iter(self.block(&decision.statement.block).cloned());
         let message = Message::Blocks { blocks, quorums: Vec::new(), settled_to: 0 };
@@ -313,41 +312,5 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
         }
         parcels
-    }
-}
-
-/// At a follower.
-impl<A: Application, D: Disk> Replica<A, D> {
-    /// The signers' set and the digest of each part of a validator's decision, if that is worth a pairing.
-    pub(crate) fn signatures_in(&mut self, from: Identity, decision: &Quorum) -> Option<Vec<(Arc<Committee>, Hash)>> {
-        let (statement, partition) = (&decision.statement, self.cx.config.partition);
-        let is_whole = statement.kind == Kind::TwoA
-            && decision.is_well_formed()
-            && decision.parts.len() == statement.ballot.sets.len();
-        let is_welcome = self.is_validator(&from) && !self.extracts.distrusts(&from, self.cx.now.monotonic);
-        self.penalties.check(&self.cx, from, || Some(())).filter(|()| is_whole && is_welcome)?;
-        let domain = self.cx.config.network.domain(partition);
-        let signature = |(&set, part): (_, &chimera_types::Part)| {
-            Some((self.cx.sets().committee(&[set]).ok()?, part.place.digest(statement, domain, partition)))
-        };
-        statement.ballot.sets.iter().zip(&decision.parts).map(signature).collect()
-    }
-
-    /// Returns whether its decision was right.
-    pub(crate) fn take_parcel(&mut self, from: Identity, parcel: Parcel, attested: &[&Attested], now: Now) -> bool {
-        self.set_clock(now);
-        self.cx.members.begin_message();
-        let verified = || Verified::of_parts(self.cx.sets(), parcel.decision, attested);
-        let Some(cert) = self.penalties.check(&self.cx, from, verified) else { return false };
-        self.detector.on_message(&self.cx, from);
-        self.subscriptions.on_proposal(&from);
-        self.fetcher.hint(&self.cx, from);
-        let whole = parcel.block.and_then(|block| Whole::check(&self.cx, block, Some(from)));
-        if let Some(whole) = whole.filter(|whole| whole.hash == cert.statement().block) {
-            self.executor.receive(self.chain.tree(), Whole { is_proposed: true, ..whole });
-        }
-        deciding!(self).learn(cert);
-        receiving!(self).execute_wanted();
-        true
     }
 }

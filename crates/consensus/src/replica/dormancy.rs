@@ -100,7 +100,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
             && self.live_ledgers().all(is_calm)
             && cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
             && cx.ledgers().iter().all(|&ledger| facts.has_caught_up(ledger))
-            && !(self.reader.needs_news(cx) || self.is_block_due(Asker::Voter) || cx.members.has_rivals())
+            && !(self.reader.needs_news(cx, &self.chain) || self.is_block_due(Asker::Voter) || cx.members.has_rivals())
     }
 
     /// Whether a captain makes the blocks, which have no heartbeats, and this replica has nothing against it.

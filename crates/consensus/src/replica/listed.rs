@@ -1,6 +1,6 @@
 //! What an aggregator's replica does with votes in lists: it keeps them for their voters, and looks for double votes.
 
-use chimera_types::{Application, Disk, Identity, Kind, Statement};
+use chimera_types::{Application, Disk, Identity, Kind};
 
 use super::Replica;
 use crate::convoy::Cargo;
@@ -26,10 +26,5 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Returns whether the voter has just been caught with two 1b votes in the place of this leaf.
     pub(crate) fn review_votes(&mut self, voter: Identity, cargo: &Cargo) -> bool {
         counting!(self).review_listed(voter, &cargo.statement(Kind::OneB))
-    }
-
-    /// Whether a follower has yet to learn of this decision.
-    pub(crate) fn lacks_decision(&self, decision: &Statement) -> bool {
-        self.chain.is_news(decision, self.cx.ledgers())
     }
 }

@@ -5,7 +5,6 @@
 //! them. Safety never rested on who leads, so a new captain needs no new ballot. To the replica a captain looks like a
 //! dormant leader, except that its silence is no reason for another term. `models/convoy_leaders.py` checks these rules.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,12 +63,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.pacemaker.take_conduct(anchor).filter(|_| self.cx.mine().contains(&anchor))
     }
 
-    /// The member whose set in the genesis or its charter is the largest, and among equals the first.
-    fn anchor_ledger(&self) -> LedgerId {
-        let size = |ledger: &LedgerId| Reverse(self.cx.config.network.ledger(*ledger).set.validators.len());
-        self.cx.ledgers().iter().copied().min_by_key(size).expect("a partition has a ledger")
-    }
-
     /// The anchor's latest set, once every side has begun, and whether any set has changed since the last call.
     pub(crate) fn anchor_set(&mut self) -> Option<(SetId, bool)> {
         (self.cx.config.timing.beat.is_some() && !self.cx.members.lacks_a_side()).then_some(())?;
@@ -78,12 +71,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         if are_new {
             self.lending.sets = self.cx.sets().latest_ids();
         }
-        Some((self.cx.sets().latest(self.anchor_ledger()).id, are_new))
+        Some((self.cx.sets().latest(self.cx.anchor()).id, are_new))
     }
 
     /// The anchor's base chain, and that set in the order in which it would lead there.
     pub(crate) fn captains(&self) -> (PartitionId, Arc<Placement>) {
-        let (network, ledger) = (&self.cx.config.network, self.anchor_ledger());
+        let (network, ledger) = (&self.cx.config.network, self.cx.anchor());
         let (base, own) =
             (network.base_chain(ledger), self.cx.members.placement_of(&[self.cx.sets().latest(ledger).id]));
         let committee = own.expect("each latest set has a placement").committee.clone();

@@ -26,10 +26,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     pub(crate) fn hear_of_reads(&mut self, word: Word, now: Now) {
         self.set_clock(now);
-        let has_sought_news = self.reader.needs_news(&self.cx);
+        let has_sought_news = self.reader.needs_news(&self.cx, &self.chain);
         self.reader.hear(&self.cx, &mut self.outbox, &word);
         // A follower's reads are its clients' business, unless they show that it lacks blocks.
-        self.schedule.want_tick_if(!self.cx.mirrors || self.reader.needs_news(&self.cx) != has_sought_news);
+        self.schedule
+            .want_tick_if(!self.cx.mirrors || self.reader.needs_news(&self.cx, &self.chain) != has_sought_news);
         word.to_prompt.iter().for_each(|peer| self.credentials.show_again(peer));
         let me = self.cx.me;
         self.outbox.send(word.to_greet.iter().chain(&word.to_prompt).copied(), Message::Reading);

@@ -27,7 +27,9 @@ impl<D: Disk> Contacts<'_, D> {
         let decided = self.chain.decided_heights().map(|(_, height)| height).sum();
         let awaited = (!dormant && self.awaits_news()).then_some(decided);
         let waited = self.subscriptions.waited(self.cx.now.monotonic, awaited);
-        let is_served = waited < renewal && self.cx.mine().is_empty() && self.has_started();
+        // A convoy's block comes only once it is decided, which takes twice as long as a proposal.
+        let patience = if facts!(self).is_lent() { 2 * renewal } else { renewal };
+        let is_served = waited < patience && self.cx.mine().is_empty() && self.has_started();
         if self.subscriptions.expire(self.cx.now.monotonic, renewal, is_served, dormant) {
             gossiping!(self).subscribe();
         }
@@ -62,7 +64,7 @@ impl<D: Disk> Contacts<'_, D> {
         };
         cx.mine().is_empty()
             && (!self.mempool.is_empty()
-                || self.reader.needs_news(cx)
+                || self.reader.needs_news(cx, self.chain)
                 || !self.pacemaker.is_joint()
                 || !cx.ledgers().iter().all(is_in_touch))
     }

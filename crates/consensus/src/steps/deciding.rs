@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Disk, Entry, Handover, Hash, Identity, Kind, LedgerId, Quorum};
+use chimera_types::{Disk, Entry, Handover, Hash, Identity, Kind, LedgerId, Quorum, Statement};
 
 use super::gathering::gathering;
 use super::gossiping::gossiping;
@@ -15,6 +15,8 @@ use super::rejoining::rejoining;
 use super::storing::storing;
 use super::views::views;
 use super::voting::voting;
+use crate::deferral::{Urgency, urgency};
+use crate::facts::facts;
 use crate::membership::HANDOVERS_PER_MESSAGE_MAX;
 use crate::pacemaker::View;
 use crate::quota::Payer;
@@ -34,6 +36,34 @@ impl<D: Disk> Deciding<'_, D> {
     }
 
     pub fn on_quorum(&mut self, from: Identity, quorum: Quorum) {
+        match self.can_wait(&from, &quorum) {
+            true => self.deferral.keep(from, quorum),
+            false => self.verify(from, quorum),
+        }
+    }
+
+    /// Whether it is a decision of a base chain that a gateway can [put off](crate::deferral) verifying.
+    fn can_wait(&mut self, from: &Identity, quorum: &Quorum) -> bool {
+        let (cx, Statement { kind, ballot, height, block }) = (&*self.cx, &quorum.statement);
+        let is_plain = cx.mirrors
+            && (*kind, cx.ledgers().len()) == (Kind::TwoA, 1)
+            && quorum.enclosed.is_empty()
+            && cx.members.is_validator(from)
+            && facts!(self).is_current(ballot);
+        let node = self.chain.tree().get(block).filter(|node| is_plain && !node.committed && node.height() == *height);
+        let Some(node) = node.filter(|_| self.deferral.may_keep(cx.now.monotonic)) else { return false };
+        !self.deferral.is_overdue(facts!(self), self.reader)
+            && (self.deferral.has(quorum) || urgency(&node.block, self.app, self.mempool) == Urgency::Foreign)
+    }
+
+    pub fn verify_deferred(&mut self) {
+        let is_due = |at| self.cx.now.monotonic >= at || self.deferral.is_overdue(facts!(self), self.reader);
+        if self.deferral.deadline().is_some_and(is_due) {
+            self.deferral.take().into_iter().for_each(|(from, decision)| self.verify(from, decision));
+        }
+    }
+
+    fn verify(&mut self, from: Identity, quorum: Quorum) {
         match learner!(self).verify(from, quorum) {
             Ok(cert) => {
                 self.fetcher.hint(self.cx, from);
@@ -145,6 +175,7 @@ impl<D: Disk> Deciding<'_, D> {
         let node = self.chain.tree().get(&hash).expect("only executed blocks are decided");
         let (cx, block) = (&*self.cx, node.block.clone());
         self.mempool.on_decided(node, ledger);
+        self.deferral.on_decided(node.height(), cx.now.monotonic);
         self.verdicts.on_decided(&block.header.draft);
         self.quota.on_decided(node);
         if block.entries.contains(&Entry::SnapshotRequest) && !self.quota.is_log_long() {

@@ -55,7 +55,7 @@ macro_rules! steps {
             #[allow(dead_code)]
             $name<D>, built by $build!;
             reads: ;
-            changes: cx, outbox, app, aggregator, ancestry, chain, credentials, detector, executor, extracts, fetcher,
+            changes: cx, outbox, app, aggregator, ancestry, chain, credentials, deferral, detector, executor, extracts, fetcher,
                 followers, gossip, mempool, offers, overlay, pacemaker, parked, penalties, proposer, quota, reader,
                 rejoin, schedule, storage, subscriptions, verdicts, voter;
         }
@@ -80,6 +80,7 @@ macro_rules! module {
     (ancestry) => { $crate::sync::Ancestry };
     (chain) => { $crate::safety::chain::Chain };
     (credentials) => { $crate::credentials::Credentials };
+    (deferral) => { $crate::deferral::Deferral };
     (detector) => { $crate::peers::FailureDetector };
     (executor) => { $crate::executor::Executor };
     (extracts) => { $crate::extracts::Extracts };

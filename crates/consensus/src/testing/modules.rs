@@ -8,6 +8,7 @@ use crate::acceptor::Acceptor;
 use crate::aggregator::Aggregator;
 use crate::context::Context;
 use crate::credentials::Credentials;
+use crate::deferral::Deferral;
 use crate::executor::Executor;
 use crate::extracts::Extracts;
 use crate::followers::Followers;
@@ -40,6 +41,7 @@ pub(crate) struct Modules {
     pub ancestry: Ancestry,
     pub chain: Chain,
     pub credentials: Credentials,
+    pub deferral: Deferral,
     pub detector: FailureDetector,
     pub executor: Executor,
     pub extracts: Extracts,
@@ -80,6 +82,7 @@ impl Modules {
             aggregator: Aggregator::default(),
             ancestry: Ancestry::default(),
             credentials: Credentials::default(),
+            deferral: Deferral::default(),
             detector: FailureDetector::default(),
             executor: Executor::new(&cx, &forest.tree),
             chain: Chain::new(forest.tree),

@@ -222,6 +222,11 @@ impl<T: Task> Queries<T> {
         self.contact.holds_until_ms()
     }
 
+    /// Whether any wait for the partition to advance. A feed that is followed waits only for its party's own records.
+    pub fn await_blocks(&mut self) -> bool {
+        self.blocked.iter_mut().any(|waiting| !waiting.query.task.as_read().is_some_and(|read| read.awaits_changes()))
+    }
+
     pub fn deadline_ms(&self) -> Option<u64> {
         let at_once = (!self.express.is_empty() || !self.runnable.is_empty()).then_some(0);
         [at_once, self.next_expiry_ms, self.contact.deadline_ms()].into_iter().flatten().min()

@@ -240,6 +240,9 @@ impl Turn<'_> {
         }
         reporter.turn(route, batchers, roster, context);
         indexer.turn(&self.router.index, route, queries.in_touch_until_ms(), context);
+        // A task mostly waits for its own pull, whose decision covers all earlier blocks.
+        let tasks_wait = pulls.deadline_ms().is_some() && !context.replica.has_entries();
+        context.replica.set_waiting_clients(tasks_wait || queries.await_blocks());
         while let Some((partition, forwarded)) = queries.take_forwarded() {
             self.router.take_along((context.network, partition), forwarded, context.outbox);
         }

@@ -190,7 +190,9 @@ impl Search {
                 self.go_on()
             }
             Some(lag) if app.channel(ledger, lag.to).sent >= lag.count => self.restart(view),
-            Some(_) if self.read.consistency == Consistency::Local => Step::Answer(self.into_page().into()),
+            Some(_) if self.read.consistency == Consistency::Local && !view.replica.has_unverified() => {
+                Step::Answer(self.into_page().into())
+            }
             Some(_) => Step::Wait(Stage::Counting(self)),
         }
     }

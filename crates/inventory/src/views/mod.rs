@@ -14,8 +14,9 @@ pub mod veil;
 
 use bytes::Bytes;
 use chimera_ops::Author;
-use chimera_types::{Applied, Hash, Header, Height, Identity, PieceSource, Views};
+use chimera_types::{Applied, Glance, Hash, Header, Height, Identity, PieceSource, Views};
 
+use crate::extracts::extract::{Extract, Part};
 use crate::inventory::Inventory;
 use crate::policy::authority::Authority;
 use crate::state::side::Side;
@@ -81,6 +82,13 @@ impl Views for Inventory {
 
     fn apply(&mut self, header: &Header, extract: &[u8]) -> Result<Applied, String> {
         self.apply_extract(header, extract)
+    }
+
+    fn glance(&self, extract: &[u8]) -> Option<Glance> {
+        let Extract { parts, .. } = borsh::from_slice(extract).ok()?;
+        let entries = parts.iter().flat_map(|(_, part)| &part.batches).map(|placed| placed.entry).collect();
+        let has_news = |part: &Part| part.size() > 0 || !part.standings.is_empty() || part.sides.is_some();
+        Some(Glance { entries, has_news: parts.iter().any(|(_, part)| has_news(part)) })
     }
 
     fn recheck(&self, block: &Hash, extract: &[u8]) -> Option<Bytes> {

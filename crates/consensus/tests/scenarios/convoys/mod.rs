@@ -1,5 +1,6 @@
 //! The convoy engine, with real replicas. Four trips between regions take 160 ms.
 
+mod bystanders;
 mod captains;
 mod flooding;
 mod imports;

@@ -75,6 +75,7 @@ pub struct Sea {
     /// Each packet is held back for up to this long, so that they pass each other.
     pub jitter_ms: u64,
     twinned: usize,
+    tape: Tape,
     timing: Timing,
     identities: Vec<Identity>,
     processes: Vec<Option<Process>>,
@@ -97,7 +98,11 @@ impl Sea {
     }
 
     pub fn with_twin(beat: Option<Duration>, twinned: usize) -> Sea {
-        let mut sea = Sea::launched(beat, twinned);
+        Sea::with_tape(beat, twinned, Tape::default())
+    }
+
+    pub fn with_tape(beat: Option<Duration>, twinned: usize, tape: Tape) -> Sea {
+        let mut sea = Sea::launched_with(beat, twinned, tape);
         sea.meddler = Some(Box::new(|from, to, _| from != TWIN || to == TWIN));
         sea.run(8_000);
         (sea.notes, sea.meddler) = (Vec::new(), None);
@@ -106,6 +111,10 @@ impl Sea {
 
     /// Every side has just begun, and nothing has been sent.
     pub fn launched(beat: Option<Duration>, twinned: usize) -> Sea {
+        Sea::launched_with(beat, twinned, Tape::default())
+    }
+
+    fn launched_with(beat: Option<Duration>, twinned: usize, tape: Tape) -> Sea {
         let ledger = |(ledger, members): (LedgerId, &[usize])| Ledger {
             name: format!("l{ledger}"),
             operator: ACCOUNT.identity(),
@@ -135,6 +144,7 @@ impl Sea {
             disks: BTreeMap::new(),
             jitter_ms: 0,
             twinned,
+            tape,
             timing: Timing { beat, ..Timing::default() },
             identities: (0..=GATEWAY).map(|index| secret(index).identity()).collect(),
             processes: (0..=GATEWAY).map(|_| None).collect(),
@@ -186,7 +196,7 @@ impl Sea {
                 ..fakes::config(&self.network, id, &key, &format!("r{}", self.key_of(index) % 3))
             };
             let disk = self.disks.entry((index, id)).or_insert_with(fakes::new_disk).clone();
-            let mut replica = Replica::open(config, Tape::default(), disk, now).unwrap();
+            let mut replica = Replica::open(config, self.tape, disk, now).unwrap();
             for ledger in (0..6).filter(|&ledger| LEDGERS[usize::from(ledger)].contains(&self.key_of(index))) {
                 replica.begin_side(SetId { ledger, epoch: 0 }, standing, now);
             }
