@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
+use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_sig as bls};
 use chacha20::ChaCha20Rng;
 use chacha20::rand_core::SeedableRng;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -235,36 +235,18 @@ fn are_true(claims: &[Claim]) -> Option<()> {
             open.push(Equation { key, digest, signature: bls::Signature::sig_validate(&signature.0, true).ok()? });
         }
     }
-    let holds = match &open[..] {
-        [] => true,
-        [Equation { key, digest, signature }] => pairs_up(key, digest, signature),
-        several => all_pair_up(several, Hash::of("chimera/6/weights", &names)),
-    };
+    let holds = open.is_empty() || pair_up(open, Hash::of("chimera/6/weights", &names));
     holds.then(|| names.into_iter().for_each(|name| GOOD.insert(name, ())))
 }
 
-/// Checks a weighted sum of the equations, since in a plain one two false signatures can cancel. `seed` follows from all
-/// of them, so a forger can't choose any to suit the weights. It can try seeds at leisure, so they have 128 bits.
-fn all_pair_up(equations: &[Equation], seed: Hash) -> bool {
-    const WEIGHT_BITS: usize = 128;
-    Effort::BlsChecked.add(equations.len());
-    let mut product = blst::Pairing::new(true, VOTE_TAG);
-    for (index, Equation { key, digest, signature }) in equations.iter().enumerate() {
-        let (key, signature): (&blst::blst_p2_affine, &blst::blst_p1_affine) = (key.into(), signature.into());
-        let weight = Hash::of("chimera/6/weight", &(seed, index as u64));
-        // This fails if the key is the point at infinity.
-        if product.mul_n_aggregate(key, false, signature, false, &weight.0, WEIGHT_BITS, &digest.0, &[]) != BLST_SUCCESS
-        {
-            return false;
-        }
-    }
-    product.commit();
-    product.finalverify(None)
-}
-
-/// Whether e(H(digest), key) · e(signature, -generator) is one. The library's own check runs a Miller loop for each
-/// factor, where one loop shares its squarings between both.
-fn pairs_up(key: &bls::PublicKey, digest: &Hash, signature: &bls::Signature) -> bool {
+/// Whether e(H(digest), key) · e(signature, -generator) is one for each equation.
+///
+/// It checks their weighted product, since in a plain one two false signatures can cancel. `seed` follows from all of them, so
+/// a forger can't choose any to suit the weights. It can try seeds at leisure, so they have 128 bits. The first needs none.
+///
+/// All factors share one Miller loop's squarings, and equations with one digest share a factor.
+fn pair_up(mut equations: Vec<Equation>, seed: Hash) -> bool {
+    const WEIGHT_BYTES: usize = 16;
     static NEGATED_GENERATOR: LazyLock<bls::PublicKey> = LazyLock::new(|| {
         const SIGN_BIT: u8 = 0x20;
         let one: [u8; 32] = std::array::from_fn(|at| u8::from(at == 31));
@@ -272,13 +254,44 @@ fn pairs_up(key: &bls::PublicKey, digest: &Hash, signature: &bls::Signature) -> 
         bytes[0] ^= SIGN_BIT;
         bls::PublicKey::uncompress(&bytes).expect("a point's negation is a point")
     });
-    Effort::BlsChecked.add(1);
+    Effort::BlsChecked.add(equations.len());
+    equations.sort_by_key(|equation| equation.digest);
+    let (first, others) = equations.split_first().expect("there is something to check");
+    let weight = |index: usize| Hash::of("chimera/6/weight", &(seed, index as u64)).0.into_iter().take(WEIGHT_BYTES);
+    let (weights, bits) = (Vec::from_iter((0..others.len()).flat_map(weight)), 8 * WEIGHT_BYTES);
+    let mut signature = bls::AggregateSignature::from_signature(&first.signature);
+    if !others.is_empty() {
+        signature.add_aggregate(&Vec::from_iter(others.iter().map(|it| it.signature)).mult(&weights, bits));
+    }
+
     let mut product = blst::Pairing::new(true, VOTE_TAG);
     // This fails if the key is the point at infinity.
-    if product.aggregate(<&blst::blst_p2_affine>::from(key), false, &(), false, &digest.0, &[]) != BLST_SUCCESS {
-        return false;
+    let mut multiply = |key: &bls::PublicKey, digest: &Hash, weight: &[u8]| {
+        let key = <&blst::blst_p2_affine>::from(key);
+        let result = match weight {
+            [] => product.aggregate(key, false, &(), false, &digest.0, &[]),
+            _ => product.mul_n_aggregate(key, false, &(), false, weight, bits, &digest.0, &[]),
+        };
+        result == BLST_SUCCESS
+    };
+    let mut rest = &weights[..];
+    for (index, alike) in equations.chunk_by(|one, other| one.digest == other.digest).enumerate() {
+        let (plain, weighted) = alike.split_at(usize::from(index == 0));
+        let own = rest.split_off(..WEIGHT_BYTES * weighted.len()).expect("each has a weight");
+        let is_sound = match alike {
+            [Equation { key, digest, .. }] => multiply(key, digest, own),
+            _ => {
+                let mut key = Vec::from_iter(weighted.iter().map(|it| it.key)).mult(own, bits);
+                plain.iter().for_each(|it| key.add_aggregate(&bls::AggregatePublicKey::from_public_key(&it.key)));
+                multiply(&key.to_public_key(), &alike[0].digest, &[])
+            }
+        };
+        if !is_sound {
+            return false;
+        }
     }
-    product.raw_aggregate((&*NEGATED_GENERATOR).into(), signature.into());
+    let signature = signature.to_signature();
+    product.raw_aggregate((&*NEGATED_GENERATOR).into(), (&signature).into());
     product.commit();
     product.finalverify(None)
 }
@@ -323,5 +336,33 @@ mod tests {
             passed += usize::from(expected);
         }
         assert_eq!(passed, 2);
+    }
+
+    #[test]
+    fn a_product_holds_only_if_each_equation_does_whichever_have_one_digest() {
+        let secrets = [1, 2, 3, 4].map(|seed| Secret::from_seed([seed; 32]));
+        let point =
+            |secret: &Secret, digest| bls::Signature::deserialize(&secret.share(Scheme::Bls, &digest).0).unwrap();
+        let error = point(&secrets[0], Hash([9; 32]));
+        let mut negated = error.compress();
+        negated[0] ^= 0x20;
+        let errors = [error, bls::Signature::uncompress(&negated).unwrap()];
+        for digests in [[0, 0, 0, 0], [0, 0, 1, 1], [0, 1, 1, 2], [3, 2, 1, 0]] {
+            let holds = |false_ones: &[usize]| {
+                let equation = |at: usize| {
+                    let (secret, digest) = (&secrets[at], Hash([digests[at]; 32]));
+                    let mut signature = bls::AggregateSignature::from_signature(&point(secret, digest));
+                    for (_, error) in false_ones.iter().zip(&errors).filter(|(place, _)| **place == at) {
+                        signature.add_signature(error, true).unwrap();
+                    }
+                    Equation { key: secret.voting.sk_to_pk(), digest, signature: signature.to_signature() }
+                };
+                pair_up((0..4).map(equation).collect(), Hash::of("seed", &digests))
+            };
+            assert!(holds(&[]));
+            for one in 0..4 {
+                assert!(!holds(&[one]) && (0..one).all(|other| !holds(&[one, other])), "{digests:?}, {one}");
+            }
+        }
     }
 }
