@@ -249,8 +249,9 @@ pub const EXTRACT_DISTRUST: Duration = ms(30_000);
 pub const FEEDER_LEFT_FOR: Duration = ms(30_000);
 /// How often a read's round also asks those who have stopped answering.
 pub const RECALL_INTERVAL: Duration = ms(2_000);
-/// How long a process lets reads gather after a round, for each validator that it has asked, and at most.
+/// How long a process lets reads gather after a round, for each validator that it has asked, at least.
 pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
+/// And in all at most, unless one partition's rounds are further apart.
 pub const ROUND_REST_MAX: Duration = ms(25);
 /// A gateway verifies a base chain's decision that nobody waits for no sooner than this after the last.
 pub const DEFERRAL_GAP: Duration = ms(400);
