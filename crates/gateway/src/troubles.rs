@@ -113,7 +113,7 @@ fn of_partition(shared: &Shared, partition: PartitionId, vitals: &Vitals) -> Vec
     if let Some(ahead_ms) = vitals.time_ahead_ms {
         add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));
     }
-    if vitals.findings.is_unknown || vitals.account_is_refused {
+    if vitals.findings.is_unknown || (vitals.account_is_refused && !vitals.awaits_account) {
         add(NotAdmitted, not_admitted(shared, partition));
     }
     if vitals.is_on_dropped_fork {
