@@ -19,6 +19,10 @@ impl Outbox {
         self.muted = muted;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.outputs.is_empty()
+    }
+
     /// Each of `to` gets one copy, however often it is named.
     pub fn send(&mut self, to: impl IntoIterator<Item = Identity>, message: Message) {
         let mut to: Vec<_> = to.into_iter().filter(|peer| *peer != NOBODY).collect();

@@ -376,6 +376,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         deadline
     }
 
+    /// Whether something has happened that its driver has yet to hear of.
+    pub fn has_outputs(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
     pub fn outputs(&mut self) -> Vec<Output> {
         self.chain.release();
         self.greet_guests();

@@ -51,7 +51,9 @@ impl Router {
             return Step::Wait(task);
         };
         let lent = route.replica.read();
-        let Some(replica) = lent.as_ref().and_then(|replica| replica.try_lock()) else { return Step::Wait(task) };
+        // The engine gives it blocks between visits, and no client may see those before the index and the atlases have.
+        let replica = lent.as_ref().and_then(|replica| replica.try_lock()).filter(|replica| !replica.has_outputs());
+        let Some(replica) = replica else { return Step::Wait(task) };
         let (is_lagging, is_shut_out) = (route.lagging.load(Relaxed), route.shut_out.load(Relaxed));
         let view = ReadView { shared: &self.shared, network, partition, replica: &replica, is_lagging, is_shut_out };
         ColdStorage::attempt(|| task.step(reply, true, view))
