@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chimera_types::{Application, Disk, Hash, Identity, LedgerId, SetId};
+use chimera_types::{Application, CLOCK_TOLERANCE_MS, Disk, Hash, Identity, LedgerId, SetId};
 
 use super::Replica;
 use crate::durations::DIGEST_INTERVAL;
@@ -117,10 +117,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Only the deadline for progress runs then, and that needs few steps.
     pub(super) fn only_awaits_lone_block(&self) -> bool {
         self.has_lone_blocks()
-            // A captain's entries wait for the beat, and a follower sees its own only once they are decided.
-            && (self.mempool.only_waits(self.cx.now.monotonic)
-                || self.is_captain()
-                || (self.is_lent() && self.cx.mine().is_empty()))
+            // Entries for a captain wait for its beat, and it has no heartbeats to watch.
+            && (self.is_lent() || self.mempool.only_waits(self.cx.now.monotonic))
             && !self.fetcher.is_fetching()
             && self.storage.wanted_pieces().is_empty()
     }
@@ -176,6 +174,9 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When the state calls for a block, as at a hold's end. A validator must then see to it that its leader makes one.
     fn block_due_at(&self, asker: Asker) -> Option<Duration> {
         let (due_ms, now) = (self.block_due_ms(asker)?, self.cx.now);
+        // A captain's block needs no turn here, and nothing can be held against it sooner.
+        let is_left_to_captain = self.is_lent() && !self.is_captain() && self.dormancy.dark.is_empty();
+        let due_ms = due_ms.saturating_add(if is_left_to_captain { CLOCK_TOLERANCE_MS } else { 0 });
         Some(now.monotonic + Duration::from_millis(due_ms.saturating_sub(now.wall_ms)))
     }
 
