@@ -159,7 +159,10 @@ impl Gossip {
         let Facts { cx, pacemaker, detector, .. } = around.facts;
         let (now, everyone) = (cx.now.monotonic, cx.members.everyone());
         let interval = detector.slowed(PROBE_INTERVAL);
-        if now + PROBE_INTERVAL < self.status_at + interval {
+        let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * interval);
+        // A status would have its receiver verify a decision that the next list of tips covers anyway.
+        let sails = !quiet && !cx.mine().is_empty() && around.facts.excused_until().is_some();
+        if sails || now + PROBE_INTERVAL < self.status_at + interval {
             return false;
         }
         self.status_at = now + PROBE_INTERVAL;
@@ -175,7 +178,6 @@ impl Gossip {
             peers.extend(cx.config.seeds.iter().cycle().nth(turn % cx.config.seeds.len().max(1)));
         }
         // Leaders may all be a Byzantine partner's, and say that nothing has happened.
-        let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * interval);
         if quiet && self.turn.is_multiple_of(SECOND_OPINION_TURNS) {
             peers.push(second_opinion(cx, self.turn / SECOND_OPINION_TURNS));
         }

@@ -87,9 +87,10 @@ impl<D: Disk> Storage<D> {
         }
     }
 
-    /// Makes the votes the last record of a log that has gone quiet.
+    /// Makes the votes the last record of a log that has gone quiet. In a lent ballot that costs less than a timer would.
     pub fn repeat_votes(&mut self, around: &mut Surroundings) {
-        if self.wal.wants_votes(around.cx.now.monotonic) {
+        let (cx, ballot) = (around.cx, around.pacemaker.ballot(around.cx, around.cx.ledgers()[0]));
+        if self.wal.wants_votes(cx.now.monotonic) || (self.wal.are_votes_buried() && cx.members.is_lent(&ballot)) {
             self.log_votes(around.cx, around.chain, around.voter, around.rejoin);
         }
     }
