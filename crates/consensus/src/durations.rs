@@ -18,7 +18,7 @@ pub const IDLE_STEP: Duration = ms(250);
 
 /// The least time between a captain's convoys. It doubles up to the second while voters are short of CPU.
 pub const BEAT: Duration = ms(12);
-pub const BEAT_MAX: Duration = ms(200);
+pub const BEAT_MAX: Duration = ms(110);
 /// For how long a captain keeps apart a ledger or partition that has held up a convoy, and avoids a failed aggregator: at
 /// first, and at most.
 pub const LATE_FOR: [Duration; 2] = [ms(2_000), ms(60_000)];

@@ -1,15 +1,23 @@
 //! A captain's beat. A convoy costs its voters about the same however many blocks it has, so when they are short of CPU, fewer
 //! convoys help. A booking waits half a beat on average, and in the voters' queues at each of its hops.
 //!
+//! Beyond the longest beat they set the pace themselves: a captain leaves out beats while they are far behind. So an overload
+//! queues at the captain, where it makes fuller blocks, and not at the voters, where it would look like a failure.
+//!
 //! Only the anchor's own quorum is timed, so no partner can slow it.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+
+use chimera_types::SetId;
 
 use crate::Now;
 use crate::durations::{BASELINE_MAX, BASELINE_WINDOW, BEAT_MAX, QUEUE_LIFETIME};
 
 /// The beat is doubled until it is this many times the voters' queue.
 const BEATS_PER_QUEUE: u32 = 3;
+/// So many beats may be overdue. One alone may have a leaf that voters can't cast, and the next shows whether they keep up.
+const OVERDUE_MAX: usize = 1;
 const CONVOYS_PER_AVERAGE: u32 = 8;
 /// A queue is soon back if the beat follows it down as fast as up.
 const CONVOYS_PER_RECOVERY: u32 = 32;
@@ -22,6 +30,14 @@ pub(super) struct Beat {
     least: ([Option<Duration>; 2], Duration),
     /// How much longer than that it usually takes, and when that was last measured.
     queue: (Duration, Duration),
+    /// For each anchor, the beats since the last that has had its quorum.
+    unanswered: BTreeMap<SetId, VecDeque<Sailing>>,
+}
+
+struct Sailing {
+    at: Duration,
+    /// From when it is overdue, and when it is given up.
+    overdue: std::ops::Range<Duration>,
 }
 
 fn average(old: Duration, new: Duration, count: u32) -> Duration {
@@ -33,6 +49,27 @@ impl Beat {
         self.usual
     }
 
+    pub fn on_sailing(&mut self, anchor: SetId, now: Duration, round_trip: Duration, patience: Duration) {
+        self.unanswered.retain(|_, beats| {
+            beats.retain(|beat| now < beat.overdue.end);
+            !beats.is_empty()
+        });
+        let beats = self.unanswered.entry(anchor).or_default();
+        if beats.back().is_none_or(|last| last.at < now) {
+            beats.push_back(Sailing { at: now, overdue: now + round_trip..now + 2 * patience });
+        }
+    }
+
+    /// The anchor has its quorum on a convoy of that time.
+    pub fn on_answer(&mut self, anchor: SetId, sent_at: Duration) {
+        self.unanswered.entry(anchor).and_modify(|beats| beats.retain(|beat| beat.at > sent_at));
+    }
+
+    pub fn has_room(&self, anchor: SetId, now: Duration) -> bool {
+        let beats = self.unanswered.get(&anchor).into_iter().flatten();
+        beats.filter(|beat| beat.overdue.contains(&now)).count() <= OVERDUE_MAX
+    }
+
     /// `round_trip` is the one within which that quorum lies.
     pub fn on_quorum(&mut self, took: Duration, round_trip: Duration, now: Duration) {
         self.usual = average(self.usual, took, CONVOYS_PER_AVERAGE);
@@ -42,7 +79,7 @@ impl Beat {
         }
         let least = *this.insert(this.map_or(excess, |least| least.min(excess)));
         // The baseline is bounded, so that no lasting overload becomes it. One lost packet counts only so much.
-        let late = (excess - least.min(last.unwrap_or(least)).min(BASELINE_MAX)).min(BEAT_MAX / 4);
+        let late = (excess - least.min(last.unwrap_or(least)).min(BASELINE_MAX)).min(BEAT_MAX / 2);
         let queue = self.queue(now);
         self.queue = (average(queue, late, if late > queue { CONVOYS_PER_AVERAGE } else { CONVOYS_PER_RECOVERY }), now);
     }
@@ -92,14 +129,25 @@ mod tests {
         assert_eq!(after(beat, now, [15; 50]), 12);
         assert_eq!(after(beat, now, [27; 30]), 48);
         assert_eq!(after(beat, now, [45; 500]), 96);
-        assert_eq!(after(beat, now, [80; 50]), 192);
+        assert_eq!(after(beat, now, [80; 50]), 96);
         assert_eq!(after(beat, now, [15; 100]), 12);
+    }
+
+    #[test]
+    fn beats_are_left_out_while_two_are_overdue_and_no_later_one_is_answered() {
+        let (mut beat, ms) = (Beat::default(), Duration::from_millis);
+        let [anchor, other] = [0, 1].map(|ledger| SetId { ledger, epoch: 0 });
+        [0, 0, 50, 100].into_iter().for_each(|at| beat.on_sailing(anchor, ms(at), ms(100), ms(300)));
+        assert_eq!([149, 150, 649, 650].map(|at| beat.has_room(anchor, ms(at))), [true, false, false, true]);
+        assert!(beat.has_room(other, ms(200)));
+        beat.on_answer(anchor, ms(50));
+        assert!(beat.has_room(anchor, ms(200)));
     }
 
     #[test]
     fn a_queue_is_forgotten_after_a_rest() {
         let (beat, now) = (&mut Beat::default(), &mut Duration::default());
-        assert_eq!(after(beat, now, [200; 20]), 192);
+        assert_eq!(after(beat, now, [200; 20]), 96);
         assert_eq!(beat.length(SHORTEST, *now + QUEUE_LIFETIME), SHORTEST);
     }
 }

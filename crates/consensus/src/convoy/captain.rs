@@ -163,30 +163,34 @@ impl Captain {
         self.failed.sweep(now.monotonic);
         self.absences.sweep(now.monotonic);
         let (mut lanes, mut unheard) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        let mut asked = Vec::new();
         for (partition, due) in std::mem::take(&mut self.due) {
-            let Some((anchor, anchorage)) = reigns.anchor_of(partition).map(|set| (set, &reigns.anchorages[&set]))
-            else {
-                continue;
-            };
-            let mut next = Some(due);
+            let Some(anchor) = reigns.anchor_of(partition) else { continue };
             let sets = || turn.fleet.visit(partition, |replica| replica.sets().latest_ids()).unwrap_or_default();
-            if now.monotonic >= due && self.absences.admits(sets, now.monotonic) {
-                let report = |voter: &Identity| anchorage.reports.of(voter, anchorage.term, partition);
-                let offered =
-                    turn.change(partition, |replica| Some((replica.offer_cargo(report, now), replica.cargo_due())));
-                next = offered.as_ref().and_then(|(_, next)| *next);
-                match offered.map(|(offered, _)| offered) {
-                    Some(Offered::Cargo { cargo, is_first, is_bulky }) => {
-                        let lane = match () {
-                            _ if is_bulky => Lane::Heavy(partition),
-                            _ if is_first => Lane::First,
-                            _ => self.lane(&cargo, now.monotonic),
-                        };
-                        lanes.entry((anchor, lane)).or_default().push(cargo);
-                    }
-                    Some(Offered::AwaitsReports(voters)) => unheard.entry(anchor).or_default().extend(voters),
-                    Some(Offered::Nothing) | None => {}
+            match now.monotonic >= due
+                && self.beat.has_room(anchor, now.monotonic)
+                && self.absences.admits(sets, now.monotonic)
+            {
+                true => asked.push((partition, (partition, anchor, &reigns.anchorages[&anchor]))),
+                false => self.set_due(partition, Some(due), beat, now),
+            }
+        }
+        let offers = turn.change_each(asked, |replica, (partition, anchor, anchorage)| {
+            let report = |voter: &Identity| anchorage.reports.of(voter, anchorage.term, partition);
+            Some((partition, anchor, replica.offer_cargo(report, now), replica.cargo_due()))
+        });
+        for (partition, anchor, offered, next) in offers.into_iter().flatten() {
+            match offered {
+                Offered::Cargo { cargo, is_first, is_bulky } => {
+                    let lane = match () {
+                        _ if is_bulky => Lane::Heavy(partition),
+                        _ if is_first => Lane::First,
+                        _ => self.lane(&cargo, now.monotonic),
+                    };
+                    lanes.entry((anchor, lane)).or_default().push(cargo);
                 }
+                Offered::AwaitsReports(voters) => unheard.entry(anchor).or_default().extend(voters),
+                Offered::Nothing => {}
             }
             self.set_due(partition, next, beat, now);
         }
@@ -253,6 +257,7 @@ impl Captain {
             let head = Head { id, anchor, aggregators: aggregators.clone(), first_vote, patience_ms };
             let manifest = Manifest::seal(head, leaves, own.scheme(), &own.secret);
             turn.errands.send(aggregators[1..].iter().copied(), Signal::Slice(manifest.slice(&[anchor])));
+            self.beat.on_sailing(anchor, turn.now.monotonic, own.round_trip_max, patience.min(MARGIN_MAX));
             self.sent.insert(id, sent);
             convoys.push(manifest);
         }
@@ -267,6 +272,7 @@ impl Captain {
         if !sent.is_timed && summing.has_sum(head.first_vote, head.anchor) {
             sent.is_timed = true;
             let round_trip = Route::of(&voyage.manifest, &own.network).and_then(|route| route.quorum_round_trip());
+            self.beat.on_answer(head.anchor, voyage.arrived_at);
             self.beat.on_quorum(now - voyage.arrived_at, round_trip.unwrap_or(own.round_trip_max), now);
         }
         let is_decided = |cargo: &Cargo| cargo.ballot.sets.iter().all(|&set| summing.has_sum(Kind::TwoA, set));

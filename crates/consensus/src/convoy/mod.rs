@@ -62,7 +62,7 @@ pub use crate::pacemaker::Conduct;
 use crate::{Now, Replica};
 
 /// Once a tick has executed so many blocks, their votes leave and new signals are read before the next convoy's turn.
-const BLOCKS_PER_TICK: usize = 16;
+const BLOCKS_PER_TICK: usize = 32;
 
 /// A process's replicas.
 pub trait Fleet {
@@ -71,6 +71,15 @@ pub trait Fleet {
 
     /// `None` if the process doesn't run the partition.
     fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica<Self::App, Self::Disk>) -> T) -> Option<T>;
+
+    /// The same for several partitions, each with its own input. A driver may share them out among threads.
+    fn visit_each<I: Send, T: Send>(
+        &mut self,
+        inputs: Vec<(PartitionId, I)>,
+        step: impl Fn(&mut Replica<Self::App, Self::Disk>, I) -> T + Sync,
+    ) -> Vec<Option<T>> {
+        inputs.into_iter().map(|(id, input)| self.visit(id, |replica| step(replica, input))).collect()
+    }
 }
 
 impl<A: Application, D: Disk> Fleet for BTreeMap<PartitionId, Replica<A, D>> {
@@ -153,6 +162,21 @@ impl<F: Fleet> Turn<'_, F> {
         let (result, wants_tick) = self.fleet.visit(id, |replica| (step(replica), replica.wants_tick()))?;
         self.errands.turns.extend((result.is_some() || wants_tick).then_some(id));
         result
+    }
+
+    fn change_each<I: Send, T: Send>(
+        &mut self,
+        inputs: Vec<(PartitionId, I)>,
+        step: impl Fn(&mut Replica<F::App, F::Disk>, I) -> Option<T> + Sync,
+    ) -> Vec<Option<T>> {
+        let ids = Vec::from_iter(inputs.iter().map(|(id, _)| *id));
+        let results = self.fleet.visit_each(inputs, |replica, input| (step(replica, input), replica.wants_tick()));
+        let note = |(id, result): (_, Option<(Option<T>, bool)>)| {
+            let (result, wants_tick) = result?;
+            self.errands.turns.extend((result.is_some() || wants_tick).then_some(id));
+            result
+        };
+        ids.into_iter().zip(results).map(note).collect()
     }
 }
 

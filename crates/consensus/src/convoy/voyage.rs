@@ -182,10 +182,11 @@ impl Voyage {
     pub fn advance(&mut self, turn: &mut Turn<impl Fleet>) {
         self.pass_on(turn);
         let (captain, now) = (self.manifest.head.id.captain, turn.now);
-        for (cargo, is_loaded) in self.manifest.cargo.iter().zip(&mut self.is_loaded).filter(|(_, is)| !**is) {
-            *is_loaded =
-                turn.change(cargo.partition, |replica| replica.take_cargo(captain, cargo, now).then_some(())).is_some();
-        }
+        let (cargo, open) = (&self.manifest.cargo, (0..self.is_loaded.len()).filter(|&leaf| !self.is_loaded[leaf]));
+        let loaded = turn.change_each(open.map(|leaf| (cargo[leaf].partition, leaf)).collect(), |replica, leaf| {
+            replica.take_cargo(captain, &cargo[leaf], now).then_some(leaf)
+        });
+        loaded.into_iter().flatten().for_each(|leaf| self.is_loaded[leaf] = true);
         for round in 0..self.rounds.len() {
             self.sign(turn, round);
             self.hand_over(turn, round);
@@ -218,10 +219,16 @@ impl Voyage {
 
     /// Signs each of this validator's lists whose leaves it has all cast, and reports the others once they are overdue.
     fn sign(&mut self, turn: &mut Turn<impl Fleet>, round: usize) {
+        let is_report_due = self.rounds[round].report_at.is_some_and(|at| turn.now.monotonic >= at);
+        // A 2a that no polka of this convoy has brought is rare, and is found when the lacks are due.
+        let may_be_cast =
+            |leaf| round == 0 || is_report_due || self.rounds[round].report_at.is_none() || self.has_sums(0, leaf);
+        let open = (0..self.is_loaded.len()).filter(|&leaf| self.rounds[round].casts[leaf].is_none() && may_be_cast(leaf));
+        let open = Vec::from_iter(open);
         let (manifest, Round { kind, casts, signed, report_at, .. }) = (&self.manifest, &mut self.rounds[round]);
         let (convoy, kind) = (manifest.head.id, *kind);
-        for (cargo, cast) in manifest.cargo.iter().zip(&mut *casts).filter(|(_, cast)| cast.is_none()) {
-            *cast = turn.fleet.visit(cargo.partition, |replica| replica.cast_on(cargo, kind)).flatten();
+        for (leaf, cargo) in open.into_iter().map(|leaf| (leaf, &manifest.cargo[leaf])) {
+            casts[leaf] = turn.fleet.visit(cargo.partition, |replica| replica.cast_on(cargo, kind)).flatten();
         }
         let Some(route) = Route::of(manifest, &turn.own.network) else { return };
         let (mut lists, mut votes, mut lacks) = (Vec::new(), BTreeMap::new(), Vec::new());
@@ -283,19 +290,20 @@ impl Voyage {
         });
         self.pair(turn, round, unproven);
         let (Round { sums, is_handed, .. }, now) = (&mut self.rounds[round], turn.now);
-        let mut deliveries = BTreeMap::<_, Vec<Parcel>>::new();
-        for (leaf, need) in ready {
-            let cargo = &self.manifest.cargo[leaf];
-            let Some(quorum) = self.manifest.quorum(leaf, kind, |set| sums.get(&set).map(|it| &it.sum)) else {
-                continue;
-            };
+        let (manifest, sums) = (&self.manifest, &*sums);
+        ready.iter().for_each(|&(leaf, _)| is_handed[leaf] = true);
+        let ready = ready.into_iter().map(|(leaf, need)| (manifest.cargo[leaf].partition, (leaf, need))).collect();
+        let handed = turn.fleet.visit_each(ready, |replica, (leaf, need)| {
+            let (quorum, cargo) = (manifest.quorum(leaf, kind, |set| Some(&sums.get(&set)?.sum))?, &manifest.cargo[leaf]);
             let attested = Vec::from_iter(cargo.ballot.sets.iter().filter_map(|set| sums[set].attested.as_ref()));
-            is_handed[leaf] = true;
-            turn.change(cargo.partition, |replica| {
-                let parcels = (kind == Kind::TwoA).then(|| replica.parcels(&quorum, is_tips));
-                parcels.into_iter().flatten().for_each(|(to, parcel)| deliveries.entry(to).or_default().push(parcel));
-                replica.take_quorum(sums[&cargo.ballot.sets[0]].from, quorum, need, &attested, now).then_some(())
-            });
+            let parcels = if kind == Kind::TwoA { replica.parcels(&quorum, is_tips) } else { Vec::new() };
+            let has_changed = replica.take_quorum(sums[&cargo.ballot.sets[0]].from, quorum, need, &attested, now);
+            Some(((has_changed || replica.wants_tick()).then_some(cargo.partition), parcels))
+        });
+        let mut deliveries = BTreeMap::<_, Vec<Parcel>>::new();
+        for (changed, parcels) in handed.into_iter().flatten().flatten() {
+            turn.errands.turns.extend(changed);
+            parcels.into_iter().for_each(|(to, parcel)| deliveries.entry(to).or_default().push(parcel));
         }
         for (follower, parcels) in deliveries {
             turn.errands.send([follower], Signal::Delivery { convoy: self.manifest.head.id, parcels });
