@@ -32,7 +32,7 @@ use crate::peers::Peers;
 use crate::report::{Report, routine};
 use crate::stages::{Step, Stopwatch};
 use crate::storage::{Letter, Storage};
-use crate::worker::{Links, Tools, Users};
+use crate::worker::{Kit, Links, Users};
 use crate::writes::Writes;
 use crate::{Hook, Relayer, Replica, SharedReplica, random};
 
@@ -257,9 +257,9 @@ impl<H: Hook> Partition<H> {
         &self.storage.writes
     }
 
-    pub fn move_in(&mut self, worker: Arc<Calls>, tools: &mut Tools) {
+    pub fn move_in(&mut self, worker: Arc<Calls>, links: &mut Links) {
         self.mailbox.bell.connect(worker);
-        self.peers.introduce_all(&mut tools.links);
+        self.peers.introduce_all(links);
         self.storage.leave_journal(self.replica.lock().disk_mut());
     }
 
@@ -285,7 +285,7 @@ impl<H: Hook> Partition<H> {
         Ok(Arc::into_inner(self.replica).expect("the hook has let go").into_inner().into_disk().close()?)
     }
 
-    pub fn visit(&mut self, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
+    pub fn visit(&mut self, tools: &Kit, events: &mut Vec<Event>) -> Result<Next> {
         let span = self.span.clone();
         let (_entered, replica) = (span.enter(), &mut *self.replica.lock_arc());
         let worked = self.unread.take().map_or_else(|| ColdStorage::guard(|| self.work(replica, tools, events)), Err);
@@ -297,7 +297,7 @@ impl<H: Hook> Partition<H> {
 
     /// Most inputs are votes, questions and finished syncs, which call for no turn. The worker wakes on cold caches, where a
     /// turn that finds nothing to do costs more than any of those.
-    fn work(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) -> Result<Next> {
+    fn work(&mut self, replica: &mut Replica, tools: &Kit, events: &mut Vec<Event>) -> Result<Next> {
         let call = self.mailbox.bell.answer();
         let is_rung = call == Call::Turn;
         if self.id.is_opened() && (is_rung || !self.has_begun) && !self.launcher.mirrors() {
@@ -306,7 +306,7 @@ impl<H: Hook> Partition<H> {
         if call >= Call::Serve {
             self.launcher.shared.reads.attend(replica, self.now());
         }
-        self.release_synced(replica, &mut tools.links)?;
+        self.release_synced(replica, tools)?;
         self.take_inputs(replica, tools, events);
         let mut needs_turn = self.handle_outputs(replica, tools)? || is_rung || self.is_turn_due(replica);
         if !needs_turn && (call == Call::Serve || self.started.elapsed() >= self.hook_at) {
@@ -330,7 +330,7 @@ impl<H: Hook> Partition<H> {
     }
 
     /// A turn of the hook alone. Returns whether its outputs call for a whole one.
-    fn serve(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
+    fn serve(&mut self, replica: &mut Replica, tools: &Kit) -> Result<bool> {
         let now = self.now();
         replica.set_clock(now);
         self.hook.turn(replica, now);
@@ -416,7 +416,7 @@ impl<H: Hook> Partition<H> {
     ///
     /// Outputs are handled after the inputs and after each of the two steps here, so that a relayed block doesn't wait
     /// for its execution, nor a vote for the clients' requests.
-    fn turn(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
+    fn turn(&mut self, replica: &mut Replica, tools: &Kit) -> Result<bool> {
         let now = self.now();
         self.hook.collect(replica, now);
         self.relayer.iter_mut().for_each(|relayer| relayer.before_tick(replica, now.monotonic));
@@ -458,7 +458,7 @@ impl<H: Hook> Partition<H> {
         Ok(news || served == REQUESTS_PER_TURN_MAX)
     }
 
-    fn take_inputs(&mut self, replica: &mut Replica, tools: &mut Tools, events: &mut Vec<Event>) {
+    fn take_inputs(&mut self, replica: &mut Replica, tools: &Kit, events: &mut Vec<Event>) {
         let now = self.now();
         for message in self.own_messages.drain(..) {
             replica.receive(self.identity, message, now);
@@ -477,7 +477,7 @@ impl<H: Hook> Partition<H> {
         }
     }
 
-    fn receive(&mut self, replica: &mut Replica, tools: &mut Tools, (from, frame): (Identity, &Bytes), now: Now) {
+    fn receive(&mut self, replica: &mut Replica, tools: &Kit, (from, frame): (Identity, &Bytes), now: Now) {
         let totals = &self.launcher.shared.metrics.totals;
         // The link may know the peer from another partition.
         if frame.len() > UNKNOWN_PEER_BYTES_MAX && !self.peers.knows(&from) && !replica.knows(&from) {
@@ -499,15 +499,15 @@ impl<H: Hook> Partition<H> {
                 tracing::debug!(peer = %from, %error, "cannot decode a message");
             }
         }
-        self.peers.heard(from, replica, &mut tools.links);
+        self.peers.heard(from, replica, tools);
     }
 
     /// Sends first, and then tells the hook. Returns whether that calls for a turn, as a convoy's block doesn't while no client
     /// waits here. Reads turn fresh only just before the hook's own.
-    fn handle_outputs(&mut self, replica: &mut Replica, tools: &mut Tools) -> Result<bool> {
+    fn handle_outputs(&mut self, replica: &mut Replica, tools: &Kit) -> Result<bool> {
         replica.disk_mut().check().map_err(anyhow::Error::msg)?;
         self.last_votes.iter_mut().try_for_each(|votes| votes.shrink(replica))?;
-        let changed = self.peers.update(replica, &self.launcher.newest_sets, &mut tools.links);
+        let changed = self.peers.update(replica, &self.launcher.newest_sets, tools);
         self.keeper.turn(replica, changed, self.started.elapsed());
         if changed {
             self.launcher.data.claim_handovers(self.id)?;
@@ -519,17 +519,17 @@ impl<H: Hook> Partition<H> {
             self.stopwatch.note(Step::of_output(&output));
             match output {
                 Output::Send { to, message, durable: true } => self.storage.hold(replica.disk_mut(), (to, message)),
-                Output::Send { to, message, durable: false } => self.send(&mut tools.links, (to, message)),
+                Output::Send { to, message, durable: false } => self.send(tools, (to, message)),
                 Output::Row(row) => self.launcher.post_row(row),
                 Output::Snapshot(job) => self.storage.start_snapshot(job, replica.disk_mut().pieces())?,
                 other => news.push(other),
             }
         }
         let now = self.now();
-        tools.links.flush();
+        tools.flush();
         let may_wait = !replica.relays();
-        self.storage.write(replica.disk_mut(), tools.journal.as_mut(), may_wait, now.monotonic)?;
-        self.release_synced(replica, &mut tools.links)?;
+        self.storage.write(replica.disk_mut(), tools.journal.as_ref(), may_wait, now.monotonic)?;
+        self.release_synced(replica, tools)?;
         // An archive casts no vote, and nor does a repaired validator in a quiet partition.
         self.has_decided |= news.iter().any(|output| matches!(output, Output::Decided { .. }));
         let store = replica.disk_mut();
@@ -575,25 +575,26 @@ impl<H: Hook> Partition<H> {
         }
     }
 
-    fn release_synced(&mut self, replica: &mut Replica, links: &mut Links) -> Result<()> {
+    fn release_synced(&mut self, replica: &mut Replica, tools: &Kit) -> Result<()> {
         while let Some(letter) = self.storage.release(replica.disk_mut()) {
             if let (Some(last_votes), Message::Vote(vote, _)) = (&mut self.last_votes, &letter.1) {
                 last_votes.note(replica, vote)?;
                 self.record_log();
             }
-            self.send(links, letter);
+            self.send(tools, letter);
         }
-        links.flush();
+        tools.flush();
         Ok(())
     }
 
-    fn send(&mut self, links: &mut Links, (mut to, message): Letter) {
+    fn send(&mut self, tools: &Kit, (mut to, message): Letter) {
         let is_for_me = to.extract_if(.., |peer| *peer == self.identity).count() > 0;
         self.kinds.sent(&message, to.len());
         self.stopwatch.note(Step::of_sent(&message));
         if !to.is_empty() {
             let is_piece = matches!(message, Message::Piece(_) | Message::ExportedPiece(_));
-            links.send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, &self.frames.encode(&message));
+            let frame = self.frames.encode(&message);
+            tools.links.lock().send(self.id, if is_piece { Lane::Bulk } else { Lane::Prompt }, to, &frame);
         }
         self.own_messages.extend(is_for_me.then_some(message));
     }

@@ -10,7 +10,7 @@ use chimera_types::{Identity, LedgerId, Lineages, Network, SetId, Sets, Validato
 use parking_lot::Mutex;
 
 use crate::contacts::{Contact, Contacts};
-use crate::worker::{ARRIVALS_INTERVAL, Links};
+use crate::worker::{ARRIVALS_INTERVAL, Kit, Links};
 use crate::{Replica, Seed};
 
 /// The newest set of each ledger that any of the process's partitions has verified. A partition that slept through a
@@ -72,10 +72,10 @@ impl Peers {
     }
 
     /// Follows the arrivals and the validator sets, and returns whether those sets have changed.
-    pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, links: &mut Links) -> bool {
+    pub fn update(&mut self, replica: &mut Replica, newest: &NewestSets, tools: &Kit) -> bool {
         if replica.now().monotonic >= self.arrivals_due {
             self.arrivals_due = replica.now().monotonic + ARRIVALS_INTERVAL;
-            replica.set_arriving(links.arriving());
+            replica.set_arriving(tools.links.lock().arriving());
         }
         let (sets, version) = (replica.sets(), newest.version.load(Relaxed) + self.lineages.version());
         let changed = !sets.ledgers().iter().map(|&ledger| sets.latest(ledger).id).eq(self.sets.iter().copied());
@@ -96,6 +96,7 @@ impl Peers {
             let list = addresses.entry(identity).or_default();
             list.extend((!list.contains(address)).then(|| address.clone()));
         }
+        let links = &mut **tools.links.lock();
         self.forget(links, |known| !known.addresses.is_empty() && !addresses.contains_key(&known.peer));
         addresses.iter().for_each(|(&identity, list)| self.know(identity, list, links));
         let hinted = newer.iter().flat_map(|set| &set.validators).map(|validator| validator.card.identity);
@@ -104,8 +105,9 @@ impl Peers {
     }
 
     /// Makes a peer known once the replica has accepted it as a follower, in place of any that it has let go.
-    pub fn heard(&mut self, peer: Identity, replica: &Replica, links: &mut Links) {
+    pub fn heard(&mut self, peer: Identity, replica: &Replica, tools: &Kit) {
         if !self.knows(&peer) && replica.knows(&peer) {
+            let links = &mut **tools.links.lock();
             self.forget(links, |known| known.addresses.is_empty() && !replica.knows(&known.peer));
             self.know(peer, &[], links);
         }

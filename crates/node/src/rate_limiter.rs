@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use chimera_consensus::{Message, Now};
 use chimera_types::{Identity, PartitionId, Party};
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Replica;
@@ -65,11 +66,11 @@ impl Sender {
 }
 
 pub(crate) struct RateLimiter {
-    debts: Debts,
+    debts: Mutex<Debts>,
     started: Instant,
     /// When the worker's current round began, and how often each peer has fetched in it.
     round: Duration,
-    fetches: BTreeMap<(Identity, PartitionId), usize>,
+    fetches: Mutex<BTreeMap<(Identity, PartitionId), usize>>,
 }
 
 #[derive(Default)]
@@ -126,21 +127,21 @@ impl Reading {
 impl RateLimiter {
     pub fn new() -> RateLimiter {
         RateLimiter {
-            debts: Debts::default(),
+            debts: Mutex::default(),
             started: Instant::now(),
             round: Duration::ZERO,
-            fetches: BTreeMap::new(),
+            fetches: Mutex::default(),
         }
     }
 
     pub fn begin_round(&mut self, now: Instant) {
         self.round = now - self.started;
-        self.fetches.clear();
-        self.debts.review(self.round);
+        self.fetches.get_mut().clear();
+        self.debts.get_mut().review(self.round);
     }
 
     /// Gives the replica a message, unless its sender has had its share. Returns whether it did.
-    pub fn deliver(&mut self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
+    pub fn deliver(&self, replica: &mut Replica, from: Identity, message: Message, now: Now) -> bool {
         // Blocks and votes are the partition's own work, and may take the whole thread.
         if replica.is_routine(&from, &message) {
             replica.receive(from, message, now);
@@ -149,7 +150,7 @@ impl RateLimiter {
         replica.finish_proposal();
         let before = Reading::of(replica);
         let buckets = buckets(replica, from, &message);
-        let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, self.round));
+        let overdrawn = buckets.iter().flatten().any(|&bucket| self.debts.lock().is_overdrawn(bucket, self.round));
         if overdrawn || (is_fetch(&message) && !self.count_fetch(from, replica.sets().partition())) {
             return false;
         }
@@ -161,7 +162,7 @@ impl RateLimiter {
         if old_sets.is_some_and(|old| old != replica.sets().latest_ids()) {
             return true;
         }
-        self.debts.charge(buckets.into_iter().flatten(), Reading::of(replica).price_since(before), self.round);
+        self.debts.lock().charge(buckets.into_iter().flatten(), Reading::of(replica).price_since(before), self.round);
         true
     }
 
@@ -172,18 +173,19 @@ impl RateLimiter {
             Sender::Follower => [Some(Bucket::Peer(from)), None],
             Sender::Unknown => [Some(Bucket::Peer(from)), Some(Bucket::UnknownPeers)],
         };
-        if buckets.iter().flatten().any(|&bucket| self.debts.is_overdrawn(bucket, self.round)) {
+        if buckets.iter().flatten().any(|&bucket| self.debts.lock().is_overdrawn(bucket, self.round)) {
             return false;
         }
         let before = cpu_time();
         work();
-        self.debts.charge(buckets.into_iter().flatten(), cpu_time().saturating_sub(before), self.round);
+        self.debts.lock().charge(buckets.into_iter().flatten(), cpu_time().saturating_sub(before), self.round);
         true
     }
 
     /// Returns whether the fetch is within the limit.
-    fn count_fetch(&mut self, from: Identity, partition: PartitionId) -> bool {
-        let count = self.fetches.entry((from, partition)).or_default();
+    fn count_fetch(&self, from: Identity, partition: PartitionId) -> bool {
+        let mut fetches = self.fetches.lock();
+        let count = fetches.entry((from, partition)).or_default();
         *count += 1;
         *count <= FETCHES_PER_TURN_MAX
     }

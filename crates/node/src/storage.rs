@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use chimera_consensus::{Manifest, Message, SnapshotJob};
 use chimera_store::{Pieces, Store, StoreError, Ticket};
 use chimera_types::{Identity, PieceStore};
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::journals::SharedLog;
@@ -104,7 +105,7 @@ impl Storage {
     pub fn write(
         &mut self,
         store: &mut Store,
-        journal: Option<&mut SharedLog>,
+        journal: Option<&Mutex<&mut SharedLog>>,
         may_wait: bool,
         now: Duration,
     ) -> Result<()> {
@@ -125,7 +126,7 @@ impl Storage {
         }
         // The births are told of a new log's first sync.
         self.bell.await_sync(!self.held.is_empty() || store.completed() == 0);
-        if is_large || !journal.is_some_and(|journal| journal.cover(&self.folder, store, &self.bell)) {
+        if is_large || !journal.is_some_and(|journal| journal.lock().cover(&self.folder, store, &self.bell)) {
             let Some(job) = store.take_job() else { return Ok(()) };
             self.logged.1 += bytes;
             let patience = INLINE_WRITE_MAX * u32::from(may_wait && awaited && bytes <= INLINE_WRITE_BYTES_MAX);

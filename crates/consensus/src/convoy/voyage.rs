@@ -223,7 +223,8 @@ impl Voyage {
         // A 2a that no polka of this convoy has brought is rare, and is found when the lacks are due.
         let may_be_cast =
             |leaf| round == 0 || is_report_due || self.rounds[round].report_at.is_none() || self.has_sums(0, leaf);
-        let open = (0..self.is_loaded.len()).filter(|&leaf| self.rounds[round].casts[leaf].is_none() && may_be_cast(leaf));
+        let open =
+            (0..self.is_loaded.len()).filter(|&leaf| self.rounds[round].casts[leaf].is_none() && may_be_cast(leaf));
         let open = Vec::from_iter(open);
         let (manifest, Round { kind, casts, signed, report_at, .. }) = (&self.manifest, &mut self.rounds[round]);
         let (convoy, kind) = (manifest.head.id, *kind);
@@ -294,7 +295,8 @@ impl Voyage {
         ready.iter().for_each(|&(leaf, _)| is_handed[leaf] = true);
         let ready = ready.into_iter().map(|(leaf, need)| (manifest.cargo[leaf].partition, (leaf, need))).collect();
         let handed = turn.fleet.visit_each(ready, |replica, (leaf, need)| {
-            let (quorum, cargo) = (manifest.quorum(leaf, kind, |set| Some(&sums.get(&set)?.sum))?, &manifest.cargo[leaf]);
+            let (quorum, cargo) =
+                (manifest.quorum(leaf, kind, |set| Some(&sums.get(&set)?.sum))?, &manifest.cargo[leaf]);
             let attested = Vec::from_iter(cargo.ballot.sets.iter().filter_map(|set| sums[set].attested.as_ref()));
             let parcels = if kind == Kind::TwoA { replica.parcels(&quorum, is_tips) } else { Vec::new() };
             let has_changed = replica.take_quorum(sums[&cargo.ballot.sets[0]].from, quorum, need, &attested, now);

@@ -160,8 +160,9 @@ impl Gossip {
         let (now, everyone) = (cx.now.monotonic, cx.members.everyone());
         let interval = detector.slowed(PROBE_INTERVAL);
         let quiet = cx.ledgers().iter().any(|&ledger| now > pacemaker.progressed_at(ledger) + 3 * interval);
-        // A status would have its receiver verify a decision that the next list of tips covers anyway.
-        let sails = !quiet && !cx.mine().is_empty() && around.facts.excused_until().is_some();
+        // A captain's status would have its receiver verify a decision that the next list of tips covers anyway.
+        let is_ready = cx.mine().iter().all(|&ledger| around.facts.rejoin.is_ready(ledger));
+        let sails = !quiet && is_ready && around.facts.is_captain() && around.facts.excused_until().is_some();
         if sails || now + PROBE_INTERVAL < self.status_at + interval {
             return false;
         }

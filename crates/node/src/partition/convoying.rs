@@ -11,14 +11,14 @@ use chimera_types::{Statement, Vote};
 
 use super::Partition;
 use crate::stages::Step;
-use crate::worker::Tools;
+use crate::worker::Kit;
 use crate::{Hook, Replica};
 
 impl<H: Hook> Partition<H> {
     /// A base chain has another worker than the engine, which is told its term, and tells it of its leader's convoys.
-    pub(super) fn tell_engine(&mut self, replica: &mut Replica, tools: &mut Tools) {
-        if let Some(convoys) = &mut tools.convoys {
-            convoys.attend(replica, self.now());
+    pub(super) fn tell_engine(&mut self, replica: &mut Replica, tools: &Kit) {
+        if let Some(convoys) = &tools.convoys {
+            convoys.lock().attend(replica, self.now());
         } else if let Some((ledger, term)) = replica.base_term() {
             replica.serve_captain(self.launcher.harbor.is_captain.load(Relaxed));
             self.launcher.harbor.post_term(ledger, term, &self.launcher.porch);
@@ -57,7 +57,7 @@ impl<H: Hook> Partition<H> {
 
     /// Hands a listed vote's log to the journal at once, since a whole list waits for it. Returns the ticket for that, and
     /// when the next visit is due. `None` if the disk withholds a record.
-    pub fn sync_vote(&mut self, statement: &Statement, tools: &mut Tools) -> Result<Option<(Ticket, Option<Instant>)>> {
+    pub fn sync_vote(&mut self, statement: &Statement, tools: &Kit) -> Result<Option<(Ticket, Option<Instant>)>> {
         let (span, replica) = (self.span.clone(), &mut *self.replica.lock_arc());
         self.stopwatch.note(replica.block(&statement.block).map(|block| Step::Executed(block)));
         self.stopwatch.note(Some(Step::Signed(statement)));

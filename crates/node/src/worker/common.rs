@@ -9,6 +9,7 @@ use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
 use chimera_types::PartitionId;
 use parking_lot::Mutex;
 
+use super::crew::Crew;
 use super::links::Desk;
 use super::{Links, Worker};
 use crate::Hook;
@@ -17,17 +18,14 @@ use crate::journals::SharedLog;
 use crate::launcher::Launcher;
 use crate::mailbox::{Allowances, Calls, Mailbox};
 use crate::partition::Partition;
-use crate::rate_limiter::cpu_time;
 
 /// A partition is busy once it has left the convoys for its load, or one visit has taken this long, or all within such a period have and its worker is crowded.
 const BUSY_CPU_MIN: Duration = Duration::from_millis(100);
 /// Until then moving costs more than it saves: handshakes, and a second thread for each frame to the peers that haven't.
 const CROWDED_CPU_MIN: Duration = Duration::from_secs(1);
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
-/// Then the links are read again, so that a party with little to do gets its next turn. Beyond so many bytes of frames, they
-/// wait in the links instead.
+/// Then the links are read again, so that a party with little to do gets its next turn.
 const ROUND_CPU_MAX: Duration = Duration::from_millis(5);
-const WAITING_BYTES_MAX: usize = 8 << 20;
 /// Further busy partitions of one trunk stay where they are.
 const AWAY_MAX: usize = 32;
 
@@ -113,6 +111,7 @@ pub(crate) fn start_common<H: Hook>(launcher: &Arc<Launcher<H>>, endpoint: Endpo
 impl<H: Hook> Common<H> {
     fn run(mut self) -> Result<()> {
         let mut events = Vec::new();
+        self.worker.crew = Crew::hire()?;
         while !self.worker.has_ended() {
             self.worker.wait(self.parked.front().map(|parked| parked.until), &mut events)?;
             if self.worker.tools.links.endpoint.take_call() {
@@ -121,14 +120,9 @@ impl<H: Hook> Common<H> {
             }
             events.drain(..).for_each(|event| self.sort(event));
             self.worker.run_convoys()?;
-            let began = if self.worker.ready.is_empty() { Duration::ZERO } else { cpu_time() };
-            let mut cpu = began;
-            while (cpu < began + ROUND_CPU_MAX || self.worker.waiting_bytes > WAITING_BYTES_MAX)
-                && let Some(id) = self.worker.ready.pop()
-            {
-                let (goes_on, before) = (self.worker.visit(id)?, std::mem::replace(&mut cpu, cpu_time()));
-                if goes_on {
-                    self.charge(id, cpu - before)?;
+            for (id, spent) in self.worker.visit_ready(ROUND_CPU_MAX)? {
+                if let Some(spent) = spent {
+                    self.charge(id, spent)?;
                 } else {
                     let partition = self.worker.take_out(id);
                     self.retire(partition);

@@ -16,6 +16,7 @@ use chimera_store::{Store, Ticket};
 use chimera_types::{Hash, Identity, LedgerId, PartitionId, encode};
 use parking_lot::Mutex;
 
+use super::crew::Crew;
 use super::{Porch, Resident, Worker};
 use crate::journals::SharedLog;
 use crate::launcher::Launcher;
@@ -70,7 +71,7 @@ struct Votes {
     unsynced: Vec<(PartitionId, Ticket)>,
 }
 
-struct Residents<'a, H: Hook>(&'a mut BTreeMap<PartitionId, Resident<H>>);
+struct Residents<'a, H: Hook>(&'a mut BTreeMap<PartitionId, Resident<H>>, &'a Crew);
 
 impl<H: Hook> Residents<'_, H> {
     fn note_cargo(&mut self, signal: &Signal, is_own: bool) {
@@ -88,6 +89,15 @@ impl<H: Hook> Fleet for Residents<'_, H> {
     fn visit<T>(&mut self, id: PartitionId, step: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         self.0.get_mut(&id)?.partition.lend(step)
     }
+
+    fn visit_each<I: Send, T: Send>(
+        &mut self,
+        inputs: Vec<(PartitionId, I)>,
+        step: impl Fn(&mut Replica, I) -> T + Sync,
+    ) -> Vec<Option<T>> {
+        let lend = |resident: &mut Resident<H>, input| resident.partition.lend(|replica| step(replica, input));
+        self.1.each(self.0, inputs, lend).into_iter().map(Option::flatten).collect()
+    }
 }
 
 pub(super) fn engine(launcher: &Launcher<impl Hook>) -> Result<Convoys> {
@@ -100,7 +110,9 @@ impl<H: Hook> Worker<H> {
     pub(super) fn take_signal(&mut self, from: Identity, frame: &Bytes) -> bool {
         let (Some(convoys), [MARK, signal @ ..]) = (&mut self.tools.convoys, &frame[..]) else { return false };
         let now = read_clocks(self.launcher.harbor.started);
-        let (fleet, totals) = (&mut Residents(&mut self.residents), &self.launcher.shared.metrics.totals);
+        // What a signal costs is metered on this thread.
+        let (fleet, totals) =
+            (&mut Residents(&mut self.residents, &Crew::default()), &self.launcher.shared.metrics.totals);
         match borsh::from_slice(signal) {
             Ok(signal) if convoys.is_routine(fleet, from, &signal, now) => {
                 fleet.note_cargo(&signal, false);
@@ -143,7 +155,7 @@ impl<H: Hook> Worker<H> {
             return Ok(());
         };
         self.quay.checks.retain(|check| check.try_recv().map(|checked| convoys.on_checked(checked)).is_err());
-        let fleet = &mut Residents(&mut self.residents);
+        let fleet = &mut Residents(&mut self.residents, &self.crew);
         for signal in self.quay.own_signals.drain(..) {
             convoys.receive(fleet, self.launcher.shared.identity, signal, now);
         }
@@ -172,17 +184,18 @@ impl<H: Hook> Worker<H> {
         for signing in errands.signings {
             let casts = Vec::from_iter(signing.votes().map(|(id, statement)| (id, statement.clone())));
             let signed = self.launcher.pools.signers.compute(|| signing.run(), self.calls.waker.clone());
+            let (partitions, kit) = (Vec::from_iter(casts.iter().map(|(id, _)| *id)), self.tools.kit());
+            let synced = self.crew.each(&mut self.residents, casts, |it, vote| it.partition.sync_vote(&vote, &kit));
             let mut unsynced = Vec::new();
-            for (id, statement) in &casts {
-                let Some(resident) = self.residents.get_mut(id) else { break };
-                let Some((ticket, due)) = resident.partition.sync_vote(statement, &mut self.tools)? else { break };
-                unsynced.push((*id, ticket));
-                errands.turns.remove(id);
-                self.schedule(*id, due);
-                self.stir(*id, now);
+            for (&id, synced) in partitions.iter().zip(synced) {
+                let Some((ticket, due)) = synced.transpose()?.flatten() else { continue };
+                unsynced.push((id, ticket));
+                errands.turns.remove(&id);
+                self.schedule(id, due);
+                self.stir(id, now);
             }
-            if unsynced.len() == casts.len() {
-                self.quay.votes.push(Votes { signed, partitions: casts.iter().map(|(id, _)| *id).collect(), unsynced });
+            if unsynced.len() == partitions.len() {
+                self.quay.votes.push(Votes { signed, partitions, unsynced });
             }
         }
         errands.turns.into_iter().for_each(|id| self.call(id, None));
@@ -216,7 +229,7 @@ impl<H: Hook> Worker<H> {
         if matches!(&signal, Signal::Slice(Slice { head, seals, .. })
             if head.id.captain == shared.identity && seals.iter().any(|(set, _)| *set == head.anchor))
         {
-            Residents(&mut self.residents).note_cargo(&signal, true);
+            Residents(&mut self.residents, &self.crew).note_cargo(&signal, true);
         }
         let is_for_me = to.extract_if(.., |peer| *peer == shared.identity).count() > 0;
         if !to.is_empty() {

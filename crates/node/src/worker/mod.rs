@@ -7,6 +7,7 @@
 mod absent;
 mod common;
 mod convoys;
+mod crew;
 mod housekeeping;
 mod links;
 mod rota;
@@ -19,11 +20,14 @@ use anyhow::Result;
 use chimera_consensus::convoy::Convoys;
 use chimera_net::{Endpoint, Event, HANDSHAKE_TIME_MAX, Trunk};
 use chimera_types::PartitionId;
+use parking_lot::Mutex;
 
 use self::common::Usage;
 pub(crate) use self::common::{Arrival, Porch, start_common};
 pub(crate) use self::convoys::Harbor;
 use self::convoys::Quay;
+use self::crew::Crew;
+pub(crate) use self::crew::Kit;
 use self::housekeeping::Housekeeping;
 pub(crate) use self::links::{ARRIVALS_INTERVAL, Links};
 use self::rota::Rota;
@@ -37,12 +41,14 @@ use crate::rate_limiter::{RateLimiter, cpu_time};
 
 /// Timers that come due together are served in batches, with the links' news in between.
 const TIMERS_PER_ROUND_MAX: usize = 32;
+/// Beyond so many bytes of frames, they wait in the links.
+const WAITING_BYTES_MAX: usize = 8 << 20;
 /// A busy partition goes back once its worker has used no more than this in such a period, which is 2% of a core.
 const CALM_PERIOD: Duration = Duration::from_secs(20);
 const CALM_CPU_MAX: Duration = Duration::from_millis(400);
 
 /// What a worker's partitions share.
-pub(crate) struct Tools {
+struct Tools {
     pub links: Links,
     pub rate_limiter: RateLimiter,
     /// Only a validator's common worker has one.
@@ -74,6 +80,7 @@ struct Worker<H: Hook> {
     waiting_bytes: usize,
     housekeeping: Housekeeping,
     quay: Quay,
+    crew: Crew,
 }
 
 impl<H: Hook> Worker<H> {
@@ -93,6 +100,7 @@ impl<H: Hook> Worker<H> {
             waiting_bytes: 0,
             housekeeping: Housekeeping::new()?,
             quay: Quay::default(),
+            crew: Crew::default(),
         })
     }
 
@@ -102,7 +110,7 @@ impl<H: Hook> Worker<H> {
 
     fn take_in(&mut self, mut partition: Box<Partition<H>>) {
         let (id, usage) = (partition.id(), Usage::default());
-        partition.move_in(self.calls.clone(), &mut self.tools);
+        partition.move_in(self.calls.clone(), &mut self.tools.links);
         let resident = Resident { partition, events: Vec::new(), due: None, is_ready: false, is_stirred: false, usage };
         self.residents.insert(id, resident);
         self.call(id, None);
@@ -150,16 +158,41 @@ impl<H: Hook> Worker<H> {
         Ok(())
     }
 
-    /// Returns whether the partition goes on.
-    fn visit(&mut self, id: PartitionId) -> Result<bool> {
-        let resident = self.residents.get_mut(&id).expect("it leaves only after a visit");
-        resident.is_ready = false;
-        self.waiting_bytes -= resident.events.iter().map(weight).sum::<usize>();
-        let Next::Visit(due) = resident.partition.visit(&mut self.tools, &mut resident.events)? else {
-            return Ok(false);
+    /// Visits those whose turn it is, until none is left or each thread has used about `budget`, which doesn't count while too many
+    /// frames wait. Returns what each visit has cost, or `None` if its partition doesn't go on.
+    fn visit_ready(&mut self, budget: Duration) -> Result<Vec<(PartitionId, Option<Duration>)>> {
+        if self.ready.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (count, kit) = (self.ready.len(), self.tools.kit());
+        let line = Mutex::new((&mut self.ready, &mut self.residents, &mut self.waiting_bytes));
+        let next = |has_time: bool| {
+            let (ready, residents, waiting_bytes) = &mut *line.lock();
+            let id = (has_time || **waiting_bytes > WAITING_BYTES_MAX).then(|| ready.pop())??;
+            let resident = residents.remove(&id).expect("it leaves only after a visit");
+            **waiting_bytes -= resident.events.iter().map(weight).sum::<usize>();
+            Some((id, Resident { is_ready: false, ..resident }))
         };
-        self.schedule(id, due);
-        Ok(true)
+        // A lone partition's visits aren't timed.
+        let clock = || if budget.is_zero() { budget } else { cpu_time() };
+        let visits = self.crew.share(count, || {
+            let (began, mut visits) = (clock(), Vec::new());
+            let mut cpu = began;
+            while let Some((id, mut resident)) = next(cpu <= began + budget) {
+                let next = resident.partition.visit(&kit, &mut resident.events);
+                line.lock().1.insert(id, resident);
+                let before = std::mem::replace(&mut cpu, clock());
+                visits.push((id, next, cpu - before));
+            }
+            visits
+        });
+        kit.flush();
+        let note = |(id, next, spent): (_, Result<Next>, _)| {
+            let Next::Visit(due) = next? else { return Ok((id, None)) };
+            self.schedule(id, due);
+            Ok((id, Some(spent)))
+        };
+        visits.into_iter().flatten().map(note).collect()
     }
 
     fn schedule(&mut self, id: PartitionId, due: Option<Instant>) {
@@ -180,7 +213,7 @@ impl<H: Hook> Worker<H> {
             }
             self.call(id, Some(event));
         }
-        let goes_on = self.ready.pop().is_none() || self.visit(id)?;
+        let goes_on = self.visit_ready(Duration::ZERO)?.iter().all(|(_, spent)| spent.is_some());
         self.tools.links.take_lost().into_iter().for_each(|peer| self.call(id, Some(Event::Down(peer))));
         self.keep_up();
         Ok(goes_on && !self.has_ended())

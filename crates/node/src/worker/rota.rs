@@ -79,6 +79,10 @@ impl Rota {
         partition
     }
 
+    pub fn len(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
