@@ -87,10 +87,11 @@ impl<D: Disk> Storage<D> {
         }
     }
 
-    /// Makes the votes the last record of a log that has gone quiet. In a lent ballot that costs less than a timer would.
+    /// Makes the votes the last record of a log that has gone quiet. For a captain's voter that costs less than a timer would.
     pub fn repeat_votes(&mut self, around: &mut Surroundings) {
         let (cx, ballot) = (around.cx, around.pacemaker.ballot(around.cx, around.cx.ledgers()[0]));
-        if self.wal.wants_votes(cx.now.monotonic) || (self.wal.are_votes_buried() && cx.members.is_lent(&ballot)) {
+        let is_at_once = !cx.mine().is_empty() && cx.members.is_lent(&ballot);
+        if self.wal.wants_votes(cx.now.monotonic) || (is_at_once && self.wal.are_votes_buried()) {
             self.log_votes(around.cx, around.chain, around.voter, around.rejoin);
         }
     }
