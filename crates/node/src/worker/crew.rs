@@ -1,6 +1,7 @@
 //! The common worker's *crew*: threads that help it while many partitions have work at once, as when a convoy comes.
 //!
 //! The worker takes its share, and goes on only when all is done. So nothing else of it needs a lock.
+//! Without idle cores it would only wait for a helper that waits for one, so it then works alone.
 
 use std::collections::BTreeMap;
 
@@ -45,25 +46,45 @@ impl Tools {
 
 /// By default it has no threads.
 #[derive(Default)]
-pub(super) struct Crew(Option<ThreadPool>);
+pub(super) struct Crew {
+    pool: Option<ThreadPool>,
+    /// For how long the worker had run and waited for a core at the last review, in ns.
+    times: [u64; 2],
+    lacks_cores: bool,
+}
+
+/// Only Linux has these.
+fn thread_times() -> Option<[u64; 2]> {
+    let stat = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut fields = stat.split(' ').map(str::parse);
+    Some([fields.next()?.ok()?, fields.next()?.ok()?])
+}
 
 impl Crew {
     /// Call it on the worker's thread.
     pub fn hire() -> Result<Crew> {
         let hands = std::thread::available_parallelism().map_or(1, usize::from).min(HANDS_MAX);
         let pool = ThreadPoolBuilder::new().num_threads(hands).use_current_thread().thread_name(|_| "crew".into());
-        Ok(Crew(Some(pool.build().context("cannot start a thread")?)))
+        Ok(Crew { pool: Some(pool.build().context("cannot start a thread")?), ..Crew::default() })
+    }
+
+    /// Call it now and then, on the worker's thread.
+    pub fn review(&mut self) {
+        if let Some([ran, waited]) = self.pool.as_ref().and_then(|_| thread_times()) {
+            let [ran_before, waited_before] = std::mem::replace(&mut self.times, [ran, waited]);
+            self.lacks_cores = 2 * (waited - waited_before) > ran - ran_before;
+        }
+    }
+
+    fn pool_for(&self, steps: usize) -> Option<&ThreadPool> {
+        self.pool.as_ref().filter(|_| !self.lacks_cores && steps >= 2 * STEPS_PER_HAND_MIN)
     }
 
     /// Runs `work` once on each of as many threads as so many steps are worth.
     pub fn share<T: Send>(&self, steps: usize, work: impl Fn() -> T + Sync) -> Vec<T> {
-        match &self.0 {
-            Some(pool) if steps >= 2 * STEPS_PER_HAND_MIN => {
-                let hands = 0..pool.current_num_threads().min(steps / STEPS_PER_HAND_MIN);
-                pool.install(|| hands.into_par_iter().with_max_len(1).map(|_| work()).collect())
-            }
-            _ => vec![work()],
-        }
+        let Some(pool) = self.pool_for(steps) else { return vec![work()] };
+        let hands = 0..pool.current_num_threads().min(steps / STEPS_PER_HAND_MIN);
+        pool.install(|| hands.into_par_iter().with_max_len(1).map(|_| work()).collect())
     }
 
     /// Takes a step in each of these partitions. One that isn't there gives `None`.
@@ -73,7 +94,7 @@ impl Crew {
         inputs: Vec<(PartitionId, I)>,
         step: impl Fn(&mut R, I) -> T + Sync,
     ) -> Vec<Option<T>> {
-        if self.0.is_none() || inputs.len() < 2 * STEPS_PER_HAND_MIN {
+        if self.pool_for(inputs.len()).is_none() {
             return inputs.into_iter().map(|(id, input)| Some(step(residents.get_mut(&id)?, input))).collect();
         }
         let mut jobs = Vec::from_iter(inputs.into_iter().map(|(id, it)| (residents.remove_entry(&id), Some(it), None)));
@@ -103,7 +124,7 @@ mod tests {
         let (crew, ids) = (Crew::hire().unwrap(), (0..20).map(PartitionId::listed));
         let mut residents = BTreeMap::from_iter(ids.clone().zip(0..19));
         // The first two steps can end only together.
-        let together = Barrier::new(crew.0.as_ref().unwrap().current_num_threads().min(2));
+        let together = Barrier::new(crew.pool.as_ref().unwrap().current_num_threads().min(2));
         let results = crew.each(&mut residents, ids.zip(100..).collect(), |own, input| {
             (*own < 2).then(|| together.wait());
             std::mem::replace(own, input)

@@ -78,6 +78,7 @@ impl<H: Hook> Worker<H> {
         if now >= self.housekeeping.census_at {
             self.housekeeping.census_at = now + CENSUS_PERIOD;
             self.count_links();
+            self.crew.review();
             self.scrub(now);
             self.launcher.retry_setbacks(now);
             self.tools.journal.iter_mut().for_each(|journal| journal.trim());
