@@ -121,6 +121,8 @@ pub struct Crowd {
     unanswered: BTreeMap<u64, Duration>,
     /// Which of a sender's messages in a partition are lost.
     pub losing: fn(usize, PartitionId, &Message) -> bool,
+    /// This validator's votes in convoys are lost.
+    pub signs_no_lists: Option<usize>,
 }
 
 pub fn hubs_set(epoch: Epoch) -> Arc<ValidatorSet> {
@@ -162,6 +164,7 @@ impl Crowd {
             booked_at: Duration::ZERO,
             unanswered: BTreeMap::new(),
             losing: |_, _, _| false,
+            signs_no_lists: None,
         };
         for index in 0..=GATEWAY {
             crowd.schedule(crowd.now, index, Event::Lookout);
@@ -400,6 +403,9 @@ impl Crowd {
             + SIGNATURE_COST * (work.shares + work.pairings) as u32;
         self.tally.cpu += spent;
         for (peer, signal) in sends {
+            if self.signs_no_lists == Some(index) && matches!(signal, Signal::Shares { .. }) {
+                continue;
+            }
             self.schedule(self.now + spent + DELAY, self.index_of(&peer), Event::Signal(index, signal));
         }
         errands.turns.into_iter().for_each(|id| self.call(index, id));

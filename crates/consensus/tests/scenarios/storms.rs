@@ -48,13 +48,21 @@ fn news_for_every_partition_holds_up_no_bystander_and_is_taken_for_no_failure() 
 
 #[test]
 fn a_booking_takes_its_partition_out_of_the_queue() {
-    let mut crowd = crowd();
+    book_out_of_turn(crowd(), 1_500);
+}
+
+#[test]
+fn with_convoys_a_booking_takes_its_partition_out_of_the_queue() {
+    book_out_of_turn(crowd_in_convoys(), 500);
+}
+
+fn book_out_of_turn(mut crowd: Crowd, within_ms: u64) {
     let last = crowd.hubs[PARTITIONS - 1];
     crowd.spread(&Command::NextSet(hubs_set(1)));
     crowd.run(500);
     assert_eq!(crowd.replica(0, last).sets().latest(HUB).id.epoch, 0);
     crowd.submit(GATEWAY, last, &Command::Bundle(0));
-    crowd.run(1_500);
+    crowd.run(within_ms);
     let gateway = crowd.replica(GATEWAY, last);
     assert_eq!((gateway.status().oldest_pending, gateway.sets().latest(HUB).id.epoch), (None, 1));
     assert!(crowd.count(0, |replica| replica.sets().latest(HUB).id.epoch == 1) < PARTITIONS / 2);
@@ -91,9 +99,18 @@ fn after_a_restart_of_all_processes_a_bystander_goes_first() {
 
 #[test]
 fn partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
-    let mut crowd = crowd();
+    stay_stuck(crowd());
+}
+
+#[test]
+fn with_convoys_partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
+    stay_stuck(crowd_in_convoys());
+}
+
+fn stay_stuck(mut crowd: Crowd) {
     // The hub is heard, and yet has no quorum for anything.
     crowd.losing = |from, _, message| from == HUBS_OWN && matches!(message, Message::Vote(..) | Message::Proposal(_));
+    crowd.signs_no_lists = Some(HUBS_OWN);
     crowd.spread(&Command::News(HUB, 0));
     crowd.run(90_000);
     let tally = crowd.take_tally();
@@ -103,6 +120,7 @@ fn partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
     let tally = crowd.take_tally();
     assert!(tally.longest_wait < SECOND && tally.cpu < 20 * SECOND, "{tally:?}");
     crowd.losing = |_, _, _| false;
+    crowd.signs_no_lists = None;
     settle(&mut crowd, &EVERYONE, 120);
     assert_eq!(crowd.count(GATEWAY, |replica| replica.is_joint()), PARTITIONS);
 }
@@ -169,6 +187,20 @@ fn with_convoys_holds_that_end_together_wait_for_their_shifts() {
 #[test]
 fn with_convoys_holds_that_end_while_a_ledger_is_dark_and_its_return_hold_up_no_bystander() {
     survive_outage(crowd_in_convoys());
+}
+
+#[test]
+fn with_convoys_a_rule_a_change_of_weight_and_a_restart_at_once_hold_up_no_bystander() {
+    let mut crowd = crowd_in_convoys();
+    sweep(&mut crowd, |crowd| {
+        crowd.spread(&Command::News(HUB, 0));
+        crowd.run(500);
+        crowd.kill(0);
+        crowd.start(0);
+        crowd.run(500);
+        crowd.spread(&Command::NextSet(hubs_set(1)));
+    });
+    assert_eq!(crowd.count(0, |it| it.has_started(HUB) && it.sets().latest(HUB).id.epoch == 1), PARTITIONS);
 }
 
 #[test]
