@@ -53,3 +53,15 @@ The checks had grown to 28 minutes, and a release build took nine.
 - The simulator's seeds take 150 s with no core idle, and building the tests takes 230 s, most of it one chain from `consensus` to the program.
 
 With all of this, one cold run on 32 cores passed in 1,123 s. Other light work shared the machine for parts of it. The tests' job is the longest; the next ended at 609 s.
+
+## A third pass, on the simulator
+
+| Change | Before | After |
+|---|--:|--:|
+| The test of determinism runs its 16 seeds on eight threads. On one it could outlast all the other seeds. | 16 runs in a row | 2 |
+| Convoys come in the fixed seeds, and have none of their own | 408 seeds | 372 |
+| Seeds 0 to 191 with convoys | 21.2 million events | 18.0 |
+| The simulator's crate alone is compiled at level 3, which takes about a minute of CPU. Four seeds then take | 15.0 s of CPU | 11.7 |
+
+The test also has the allocator of the simulator's program now, which wasn't measured alone. With every crate at level 3 those four seeds take 7.5 s, but `consensus` and `inventory` are on the
+longest chain of the build. The profile of a seed is flat: no function has over 5%.
