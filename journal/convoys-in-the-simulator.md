@@ -33,7 +33,8 @@ anchor's base chain are restarted until one is.
 
 Four other alarms were the judges' own. One took a forger's sum of listed votes for a signature that was never judged. One asked whether a subscriber was known after the very
 block that removed it. One let a Byzantine anchor's rival set count as a stranger. One took a hold for long over when it had run out in a void block, and ran out again after the merge.
-A fifth demanded a row as high as a late 2a, although its voter had since sent a lock of a later ballot at a lower height. A sixth forgot that a new captain votes for a block that was only reported to it.
+A fifth demanded a row as high as a late 2a, although its voter had since sent a lock of a later ballot at a lower height. A sixth forgot that a new captain votes for a block that was only reported to it,
+and a seventh that a handover can take a replica back to a term which it had lent.
 
 ## What catches each rule
 
@@ -69,12 +70,12 @@ stages the one case in which it counts. Each was then taken out in the same way:
 | A term needs over a third of the anchor | 2 | A voter follows a term that the anchor never reached. |
 | A leader lends only after a committed block | 1 | A term is lent that has decided nothing. |
 | A captain heeds reports | 0 | After a captain's death, the next passes over a reported block. |
-| The captain's signature on a list is checked | | A list is signed that its captain never made. |
+| The captain's signature on a list is checked | 23 | A list is signed that its captain never made. |
 | A last vote keeps its path | 8 | A kept vote proves nothing. |
 | A ledger checks its own imports in a lent ballot | 2 | P3. Smuggling had only been too rare before. |
 | No root for all ledgers: a host signs the anchor's list for its other sets | 8 | It has signed something else than its votes. |
 | A leaf is recorded before the next is judged: both rivals in one list pass | 2 | The same |
-| A late ancestor isn't cast | | A leaf is signed that came after a higher vote. |
+| A late ancestor isn't cast | 17 | A leaf is signed that came after a higher vote. |
 | A row has a lent ballot's lock | 0 | P4 |
 
 **The deposing of a starving captain needs a scenario.** It is no promise for any one run, since voters who only follow others' timeout votes have seen no starving, and may leave the rest short of a quorum.

@@ -35,7 +35,9 @@ impl Term {
         match output {
             Output::Changed => {
                 let number = term_of(replica);
-                *self = Term { number, may_be_lent: self.may_be_lent && number <= self.number };
+                // A handover can undo the terms that retired keys have certified.
+                let may_be_lent = number < self.number || (number == self.number && self.may_be_lent);
+                *self = Term { number, may_be_lent };
             }
             Output::Decided { .. } | Output::Restored => self.may_be_lent = true,
             _ => {}
