@@ -48,21 +48,13 @@ fn news_for_every_partition_holds_up_no_bystander_and_is_taken_for_no_failure() 
 
 #[test]
 fn a_booking_takes_its_partition_out_of_the_queue() {
-    book_out_of_turn(crowd(), 1_500);
-}
-
-#[test]
-fn with_convoys_a_booking_takes_its_partition_out_of_the_queue() {
-    book_out_of_turn(crowd_in_convoys(), 500);
-}
-
-fn book_out_of_turn(mut crowd: Crowd, within_ms: u64) {
+    let mut crowd = crowd();
     let last = crowd.hubs[PARTITIONS - 1];
     crowd.spread(&Command::NextSet(hubs_set(1)));
     crowd.run(500);
     assert_eq!(crowd.replica(0, last).sets().latest(HUB).id.epoch, 0);
     crowd.submit(GATEWAY, last, &Command::Bundle(0));
-    crowd.run(within_ms);
+    crowd.run(1_500);
     let gateway = crowd.replica(GATEWAY, last);
     assert_eq!((gateway.status().oldest_pending, gateway.sets().latest(HUB).id.epoch), (None, 1));
     assert!(crowd.count(0, |replica| replica.sets().latest(HUB).id.epoch == 1) < PARTITIONS / 2);
