@@ -26,6 +26,10 @@ pub(crate) struct Context {
     pub has_lookout: bool,
     /// The blocks that the state has due wait for a shift of [upkeep](crate::upkeep).
     pub defers_blocks: bool,
+    /// The ledgers of which the process hears no quorum.
+    pub dark: Vec<LedgerId>,
+    /// Bundles wait with their senders for one of those. A listed partition, of which there are few, goes solo instead.
+    pub bars_bundles: bool,
     /// During a shift and the solo rounds after it, the ledgers of which neither the process nor this replica hears a quorum.
     pub known_dark: Vec<LedgerId>,
     /// The process's [budget](crate::pacemaker::Budget) gives it no steps and no heartbeats for now.
@@ -50,6 +54,8 @@ impl Context {
             serves_captain: false,
             has_lookout: false,
             defers_blocks: false,
+            dark: Vec::new(),
+            bars_bundles: false,
             known_dark: Vec::new(),
             is_paused: false,
             convoys_until: Duration::ZERO,

@@ -202,6 +202,7 @@ impl Facts<'_> {
         let joint = cx.members.ballot_at(ledger, (ballot.term, 0));
         Situation {
             rejoining: !is_ready,
+            lacks_shift: false,
             is_lent: cx.members.is_lent(&ballot),
             is_bulky: mempool.bulk.is_great(cx.now.wall_ms),
             partly_rejoining: !cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger)),

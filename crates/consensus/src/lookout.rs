@@ -53,6 +53,8 @@ pub(crate) struct Report {
     pub follows: bool,
     /// It must hear at once when a validator falls silent or comes back.
     pub is_watchful: bool,
+    /// It waits to leave its view, which doesn't make it stuck.
+    pub is_held_back: bool,
     /// It has yet to have its first shift.
     pub is_queued: bool,
     /// It grows while the partition gets anywhere.
@@ -101,6 +103,7 @@ struct Watched {
     dormant_since: Option<Duration>,
     follows: bool,
     is_watchful: bool,
+    is_held_back: bool,
     is_queued: bool,
     /// Unless it is dormant: its progress, and since when it has been awake without more.
     awake_at: Option<(u64, Duration)>,
@@ -156,6 +159,8 @@ pub struct Lookout {
     doubts: BTreeMap<PartitionId, BTreeMap<Identity, Doubt>>,
     upkeep: Upkeep,
     budget: Budget,
+    /// Several replicas wait to leave their views.
+    has_stalls: bool,
     /// The lower median of the opened partitions' delays. Most are awake too briefly to measure their own, and would take
     /// a shortage of CPU for dead leaders.
     common_delay: Duration,
@@ -209,7 +214,8 @@ impl Lookout {
         if is_concerned {
             replica.set_gone(watched.validators.iter().copied().filter(is_gone).collect());
         }
-        replica.restrain(if watched.is_stuck(now) { self.budget.slices(id) } else { 1 }, self.upkeep.has_backlog());
+        let slices = if watched.is_stuck(now) { self.budget.slices(id) } else { 1 };
+        replica.restrain(slices, self.upkeep.has_backlog(), self.has_stalls);
         for peer in doubted.into_iter().filter(|_| may_compare) {
             let doubts = self.doubts.entry(id).or_default();
             if let Some(Doubt { digest, tries, .. }) = doubts.remove(&peer).filter(|doubt| doubt.digest != FORGOTTEN) {
@@ -229,7 +235,9 @@ impl Lookout {
         (watched.follows, watched.is_watchful) = (report.follows, report.is_watchful);
         watched.delay = report.delay.filter(|_| !watched.has_had_shift(now));
         let awake = watched.awake_at.filter(|&(progress, _)| progress == report.progress);
-        watched.awake_at = (!report.is_dormant).then(|| awake.unwrap_or((report.progress, now)));
+        watched.is_held_back = report.is_held_back;
+        watched.awake_at =
+            (!report.is_dormant && !report.is_held_back).then(|| awake.unwrap_or((report.progress, now)));
         // Its start does all that a doubt could.
         if std::mem::replace(&mut watched.is_queued, report.is_queued) && !report.is_queued {
             self.doubts.remove(&id);
@@ -401,6 +409,7 @@ impl Lookout {
         // Those in convoys take hardly any turns.
         let at_work = awake.clone().filter(|(_, watched)| !watched.is_lent && !watched.has_had_shift(now)).count();
         self.upkeep.tick(at_work, now);
+        self.has_stalls = awake.clone().filter(|(_, watched)| watched.is_held_back).count() > 1;
         let stuck = awake.filter(|(_, watched)| watched.is_stuck(now));
         self.errands.turns.extend(self.budget.revise(stuck.map(|(&id, watched)| (id, &watched.ledgers[..]))));
     }

@@ -6,6 +6,7 @@ mod cargo;
 mod damage;
 mod dormancy;
 mod following;
+mod leaving;
 mod listed;
 mod loans;
 mod newcomers;
@@ -45,7 +46,7 @@ use crate::offers::Offers;
 use crate::openings::Openings;
 use crate::outbox::Outbox;
 use crate::overlay::Overlay;
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{Pacemaker, Situation};
 use crate::peers::FailureDetector;
 use crate::penalties::Penalties;
 use crate::proposer::Proposer;
@@ -333,7 +334,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let waits_for_partner = !self.is_joint() && self.may_be_dormant();
         for &ledger in self.cx.mine().iter().filter(|ledger| !waits_for_partner && !self.cx.known_dark.contains(ledger))
         {
-            let situation = facts!(self).situation(&*self.app, &self.mempool, ledger);
+            let lacks_shift = self.lacks_shift_to_leave();
+            let situation = Situation { lacks_shift, ..facts!(self).situation(&*self.app, &self.mempool, ledger) };
             let aggregators = &self.overlay.route(ledger).aggregators;
             self.pacemaker.on_timer(&self.cx, &mut self.outbox, &mut self.detector, ledger, &situation, aggregators);
         }

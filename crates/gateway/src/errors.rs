@@ -75,6 +75,10 @@ pub fn solo() -> OpError {
     OpError::new(ErrorCode::PartitionUnavailable, "the partition's ledgers are working apart, so it takes no bundles")
 }
 
+pub fn dark_member() -> OpError {
+    OpError::new(ErrorCode::PartitionUnavailable, "one of the partition's ledgers is dark, so it takes no bundles")
+}
+
 pub fn stale_policies() -> OpError {
     let message =
         "after a long outage only the ledger's base chain has its closures and rules; ask a node that follows it";

@@ -324,6 +324,12 @@ impl Captain {
             self.sent.extend((kind == Kind::OneB).then_some((head.id, Sent { rounds: 1, ..sent })));
             return;
         }
+        // An aggregator that can't hear some ledger has no polka, and nor have those whom it serves.
+        if let Some(roster) = lists[&head.anchor].roster.as_ref().filter(|_| sent.rounds > 0 && !sent.is_first) {
+            let has_signed =
+                |it| roster.committee.index_of(it).is_some_and(|seat| summing.has_share(kind, head.anchor, seat));
+            head.aggregators[1..].iter().filter(|it| !has_signed(it)).for_each(|it| self.failed.note(*it, now));
+        }
         for (&set, _) in turnouts.iter().filter(|(_, turnout)| !turnout.is_present()) {
             if !sent.is_first {
                 self.late.note(set.ledger, now);

@@ -219,6 +219,11 @@ fn is_queued((served, at): (u64, Duration), arrival: u64, item: &Tracked, around
 fn is_ignored(around: &Surroundings, item: &Tracked, backlog: Duration, as_of: Duration) -> bool {
     let (cx, route) = (around.cx, &around.routes[&item.ledger(around.cx)]);
     let Some(offered_at) = item.offered_at.filter(|_| item.admission.is_some()) else { return false };
+    // No captain can order it while a member is dark, and only this replica has it.
+    let is_hopeless = cx.bars_bundles && cx.members.is_lent(&route.ballot) && item.owner().is_some();
+    if is_hopeless && item.role == Role::Own && !matches!(item.entry, Entry::Marker { .. }) {
+        return true;
+    }
     // A block is no excuse for ever, since the leader may have shown it to this replica alone.
     let deciding = DECIDING_TIMEOUTS * route.timeout * u32::from(item.included_in.is_some());
     let waited = as_of.saturating_sub(offered_at.max(item.awaits_until()) + route.lag + deciding);

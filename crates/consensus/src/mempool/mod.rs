@@ -148,12 +148,15 @@ impl Surroundings<'_> {
         if self.bars(entry, admission) { Err(Rejection::Early) } else { Ok(admission) }
     }
 
-    /// Whether an entry must wait for the merge, since its ledger is restricted.
+    /// Whether an entry must wait: for the merge, since its ledger is restricted, or for a dark member.
     fn bars(&self, entry: &Entry, admission: Admission) -> bool {
         let rejoins =
             |owner| matches!(entry, Entry::Marker { rejoin: true, .. }) && self.quota.has_room_to_rejoin(owner);
         let has_room = |owner| self.quota.has_room_for(owner, admission) || rejoins(owner);
-        admission.owner.is_some_and(|owner| self.routes[&owner].is_restricted && !has_room(owner))
+        // A captain keeps bundles, since their senders may hear of the return before it does.
+        admission.owner.map_or(self.cx.bars_bundles && !self.leads(), |owner| {
+            self.routes[&owner].is_restricted && !has_room(owner)
+        })
     }
 
     /// A marker makes a ledger spend blocks, so only its own validators may send one.
@@ -532,6 +535,16 @@ impl Mempool {
     /// When the oldest of the ledger's own business arrived that no block holds.
     pub fn oldest_watched(&self, ledger: LedgerId) -> Option<Duration> {
         self.tracked.values().find(|item| item.waits_for(ledger, false)).map(|item| item.born_at)
+    }
+
+    /// Whether it has an entry that is the ledger's own, or may be. That may be in an undecided block.
+    pub fn has_business_of(&self, ledger: LedgerId) -> bool {
+        self.tracked.values().any(|item| item.admission.is_none_or(|it| it.owner == Some(ledger)))
+    }
+
+    /// The same for one that the ledger needs to bring its items home, or to change its validators.
+    pub fn has_essential(&self, ledger: LedgerId) -> bool {
+        self.tracked.values().filter_map(|item| item.admission).any(|it| it.essential && it.owner == Some(ledger))
     }
 
     /// Whether this replica carries an entry that the application hasn't admitted.

@@ -8,7 +8,7 @@ use chimera_types::LedgerId;
 use super::{Pace, Pacemaker, Situation};
 use crate::TimeoutReason;
 use crate::context::Context;
-use crate::durations::{BUSY_FOR, SUSPICION_LIFETIME, TENURE_MIN};
+use crate::durations::{BUSY_FOR, SUSPICION_LIFETIME, TENURE_MIN, progress_deadline};
 
 /// What a validator of an anchor has seen of its captain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,8 @@ impl Pace {
         if stalled_since.into_iter().chain(situation.omitted_since).any(|since| since < late_if_before) {
             self.conduct = self.conduct.max(Some(Conduct::IsAwaited));
         }
-        self.is_starved = matches!(failure, Some(TimeoutReason::NoProgress | TimeoutReason::EntryOmitted));
+        self.is_starved =
+            !self.has_seen_outage && matches!(failure, Some(TimeoutReason::NoProgress | TimeoutReason::EntryOmitted));
     }
 
     /// At a base chain.
@@ -63,8 +64,14 @@ impl Pacemaker {
                     return Duration::ZERO;
                 }
             }
-            // A faulty partner can stall a partition too, and must not keep the base chain in elections.
-            Conduct::Starves if now >= pace.entered_at + TENURE_MIN => pace.starved_at = Some(now),
+            // A stall that is older than the term is the last captain's. A faulty partner can stall a partition too, and must
+            // not keep the base chain in elections.
+            Conduct::Starves
+                if now >= pace.entered_at + 2 * progress_deadline(cx.config.timing.timeout)
+                    && pace.history.deposed_at.is_none_or(|at| now >= at + TENURE_MIN) =>
+            {
+                pace.starved_at = Some(now)
+            }
             Conduct::Starves | Conduct::IsAwaited => {}
         }
         now + BUSY_FOR

@@ -50,6 +50,11 @@ impl TermQuorums {
         }
     }
 
+    /// The highest term that any ledger has voted for.
+    pub fn highest(&self, cx: &Context) -> u32 {
+        self.0.keys().filter_map(|&ledger| self.get(cx, ledger)).map(|it| it.statement.ballot.term).max().unwrap_or(0)
+    }
+
     /// The highest term that each of these ledgers has voted for, with the proof.
     pub fn certificate(&self, cx: &Context, ledgers: &[LedgerId]) -> Option<(u32, Vec<Quorum>)> {
         let quorums: Vec<_> = ledgers.iter().map(|&ledger| self.get(cx, ledger).cloned()).collect::<Option<_>>()?;

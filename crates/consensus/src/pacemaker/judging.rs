@@ -212,6 +212,8 @@ impl Pacemaker {
             self.pace(ledger).watch_captain(situation, failure, now.saturating_sub(detector.margin(cx)));
         }
         let reason = failure.or_else(|| self.preference(cx, detector, ledger, situation));
+        let (failure, reason) =
+            if self.hold_back(cx, ledger, situation, reason) { (None, None) } else { (failure, reason) };
         let address = Address { ledger, view: self.view(ledger), aggregators };
         self.doubt(cx, outbox, detector, &address, failure.is_some());
 
@@ -299,6 +301,11 @@ impl Pacemaker {
         let steps = match handoff.unwrap_or_else(|| exit.first_live(cx, detector, ledger, view, since)) {
             // Partners that were dark would only vote for the next term.
             _ if exit == Exit::Term && (view.1 > 0 || exits.contains(&Exit::Round)) => 1,
+            // The next term may be that same captain's, in the partition and on its base chain.
+            Ok(steps) if pace.is_starved || pace.objection_to_captain(cx.now.monotonic).is_some() => {
+                let leader = |steps| exit.leader(cx, ledger, view, steps);
+                (steps..=SKIPS_MAX).find(|&steps| leader(steps) != leader(0)).unwrap_or(steps)
+            }
             Ok(steps) => steps,
             Err(steps) => {
                 if detector.overdue_at(cx, &exit.leader(cx, ledger, view, steps)).is_none() {

@@ -8,6 +8,7 @@
 mod budget;
 mod captaincy;
 mod certificates;
+mod holding;
 mod judging;
 mod tenure;
 #[cfg(test)]
@@ -57,6 +58,8 @@ pub(crate) struct Situation {
     pub stands_by: bool,
     /// A captain leads. Its anchor replaces it if it is gone, slow or has served its time.
     pub is_lent: bool,
+    /// Many partitions may be stalled like this one, and its turn to leave the view hasn't come.
+    pub lacks_shift: bool,
     /// The partition orders too much for convoys.
     pub is_bulky: bool,
     pub undecided: bool,
@@ -106,6 +109,8 @@ struct History {
     early_handoffs: u32,
     /// At a base chain: when the first and the last of its captains' convoys came since a pause.
     convoys: Option<(Duration, Duration)>,
+    /// And when it last deposed one for starving a partition.
+    deposed_at: Option<Duration>,
 }
 
 /// One ledger's current view.
@@ -149,6 +154,9 @@ struct Pace {
     /// In a shared partition: what its anchor's base chain has yet to be told, and whether its captain has failed it.
     conduct: Option<Conduct>,
     is_starved: bool,
+    /// When its votes against the view last had to wait for a shift, and whether a member has been dark since the last commit.
+    held_back_at: Option<Duration>,
+    has_seen_outage: bool,
     /// At a base chain: when its leader was last found to starve a partition.
     starved_at: Option<Duration>,
 }
@@ -313,6 +321,7 @@ impl Pacemaker {
         let early = now < old.entered_at + TENURE * 9 / 10;
         history.early_handoffs =
             EARLY_HANDOFFS_MAX.min(history.early_handoffs + u32::from(old.handoff.is_some())) * u32::from(early);
+        history.deposed_at = old.objection_to_captain(now).map(|_| now).or(history.deposed_at);
         if is_solo {
             (history.stuck_since, history.lacks_partner) = (None, false);
         }
@@ -435,6 +444,7 @@ impl Pacemaker {
             _ => {}
         }
         pace.fruitful_at.get_or_insert(now);
+        (pace.held_back_at, pace.has_seen_outage) = (None, false);
         (pace.owes_block, pace.merging) = (false, pace.merging && draft.is_merge());
         (history.starting, history.stuck_since) = (false, None);
         history.failed_rounds *= u32::from(starving);

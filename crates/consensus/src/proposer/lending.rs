@@ -8,7 +8,7 @@ use chimera_types::{Ballot, Block};
 use super::Lead;
 use super::building::is_padding;
 use crate::context::Context;
-use crate::durations::{TAIL_DELAY, TENURE_MIN, WAKING};
+use crate::durations::{TAIL_DELAY, WAKING};
 use crate::facts::Facts;
 use crate::mempool::Mempool;
 
@@ -18,21 +18,22 @@ impl Lead {
         cx.config.partition.is_opened() && self.usual_lull >= TAIL_DELAY
     }
 
-    /// Takes a block just built for its last, if that leaves no entry behind. Members must have learned of the term by then.
+    /// Takes a block just built for its last, if that leaves no entry behind. The term must have had a commit.
     pub(super) fn wind_down(&mut self, facts: Facts, mempool: &Mempool, ballot: &Ballot, Block { header, .. }: &Block) {
         let (cx, now) = (facts.cx, facts.cx.now.monotonic);
         if (cx.config.timing.beat.is_some() && cx.has_lookout && ballot.sets.len() > 1)
-            && (self.age(cx) >= WAKING && self.wound_down_at.is_none_or(|at| now >= at + TENURE_MIN))
+            && (facts.pacemaker.is_fruitful(ballot.sets[0].ledger)
+                && self.pause_ends_at.is_none_or(|at| now >= at + WAKING))
             && (mempool.bulk.is_calm(cx.now.wall_ms) && !mempool.has_work_for(cx, ballot, false))
             && !(header.draft.is_merge() || is_padding(facts, ballot, header.draft.height))
             && header.results.handovers.is_empty()
         {
-            self.wound_down_at = Some(now);
+            self.pause_ends_at = Some(now + facts.patience() * 3 / 2);
         }
     }
 
     /// Until when entries wait for that block's decision. After that it goes on, since voters would soon replace it.
     pub(super) fn pauses_until(&self, cx: &Context) -> Option<Duration> {
-        Some(self.wound_down_at? + cx.config.timing.timeout).filter(|&until| cx.now.monotonic < until)
+        self.pause_ends_at.filter(|&until| cx.now.monotonic < until)
     }
 }

@@ -93,7 +93,7 @@ pub(crate) struct Lead {
     tempo: Tempo,
     window: Window,
     /// When it last made a block that was to be its last before it lends the ballot.
-    wound_down_at: Option<Duration>,
+    pause_ends_at: Option<Duration>,
     /// The height of its first proposal.
     first: Height,
 }
@@ -361,7 +361,7 @@ impl Proposer {
                     settled_early_at: Duration::ZERO,
                     handoff: None,
                     sounded_at: None,
-                    wound_down_at: None,
+                    pause_ends_at: None,
                     standbys_beat_at: Duration::ZERO,
                     told_to_stand_by: Signers::default(),
                     planner,

@@ -12,7 +12,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     ///
     /// There is none while the process hears no quorum. Those that it does hear may be cut off with it.
     pub fn last_news(&self, ledger: LedgerId) -> Option<(Duration, Height)> {
-        if self.dormancy.dark.contains(&ledger) {
+        if self.cx.dark.contains(&ledger) {
             return None;
         }
         // Validators whose pulses come would have told a dormant one of anything new.

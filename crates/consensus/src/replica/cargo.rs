@@ -59,7 +59,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(crate) fn cargo_due(&self) -> Option<Duration> {
         // After a start, its log may be far behind or empty.
         let is_abreast = |&ledger: &LedgerId| self.rejoin.is_ready(ledger) || self.reader.has_been_fresh(ledger);
-        (self.is_captain() && self.cx.mine().iter().all(is_abreast))
+        (self.is_captain() && self.cx.mine().iter().all(is_abreast) && !self.is_becalmed())
             .then(|| self.proposer.command().due(facts!(self), &*self.app, &self.mempool))?
     }
 

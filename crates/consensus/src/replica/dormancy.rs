@@ -22,8 +22,6 @@ pub(super) struct Dormancy {
     pub is_dormant: bool,
     /// It has just started, and does nothing unasked until its first shift.
     pub is_queued: bool,
-    /// The ledgers of which the process hears no quorum.
-    pub dark: Vec<LedgerId>,
     lost: BTreeSet<Identity>,
     is_to_sound: bool,
     stirred_at: Duration,
@@ -64,14 +62,14 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// Whether some ledgers are dark, and all others have gone solo. No vote for a term can succeed until those are back.
     pub(super) fn awaits_partner(&self) -> bool {
-        let (dark, ledgers) = (&self.dormancy.dark, self.cx.ledgers());
+        let (dark, ledgers) = (&self.cx.dark, self.cx.ledgers());
         (1..ledgers.len()).contains(&dark.len())
             && ledgers.iter().all(|ledger| dark.contains(ledger) || self.pacemaker.view(*ledger).1 > 0)
     }
 
     /// The ledgers whose leaders this replica depends on, and can expect anything of.
     pub(super) fn live_ledgers(&self) -> impl Iterator<Item = LedgerId> {
-        let dark = if self.awaits_partner() { &self.dormancy.dark[..] } else { &[] };
+        let dark = if self.awaits_partner() { &self.cx.dark[..] } else { &[] };
         self.cx.served().iter().copied().filter(|ledger| !dark.contains(ledger))
     }
 
@@ -175,7 +173,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     fn block_due_at(&self, asker: Asker) -> Option<Duration> {
         let (due_ms, now) = (self.block_due_ms(asker)?, self.cx.now);
         // A captain's block needs no turn here, and nothing can be held against it sooner.
-        let is_left_to_captain = self.is_lent() && !self.is_captain() && self.dormancy.dark.is_empty();
+        let is_left_to_captain = self.is_lent() && !self.is_captain() && self.cx.dark.is_empty();
         let due_ms = due_ms.saturating_add(if is_left_to_captain { CLOCK_TOLERANCE_MS } else { 0 });
         Some(now.monotonic + Duration::from_millis(due_ms.saturating_sub(now.wall_ms)))
     }
@@ -216,7 +214,12 @@ impl<A: Application, D: Disk> Replica<A, D> {
         Report {
             is_dormant: self.is_dormant(),
             follows: self.cx.mine().is_empty(),
-            is_watchful: !self.is_joint() || self.cx.ledgers().len() == 1 || self.has_upkeep(),
+            is_watchful: !self.is_joint()
+                || self.cx.ledgers().len() == 1
+                || self.has_upkeep()
+                || self.is_held_back()
+                || !self.cx.dark.is_empty(),
+            is_held_back: self.is_held_back(),
             is_queued: self.dormancy.is_queued,
             progress: self.headway(),
             delay: self.detector.sampled_delay(&self.cx).filter(|_| self.cx.config.partition.is_opened()),
@@ -275,10 +278,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// A dormant replica goes on taking a ledger that has returned for dark, until its shift comes for the merge.
     pub(super) fn review_dark(&mut self) {
         let dark = self.dark_without(&self.dormancy.silent);
-        let returned = self.dormancy.dark.iter().copied().find(|ledger| !dark.contains(ledger));
+        // A side that has yet to open counts as dark too, but is about to be opened by a bundle.
+        let is_out = self.cx.config.partition.is_opened() && dark.iter().any(|&ledger| self.sets().has_begun(ledger));
+        if std::mem::replace(&mut self.cx.bars_bundles, is_out) != is_out {
+            self.pacemaker.on_outage();
+        }
+        let returned = self.cx.dark.iter().copied().find(|ledger| !dark.contains(ledger));
         let awaited = returned.filter(|_| self.dormancy.is_dormant && self.awaits_partner());
-        if dark != self.dormancy.dark && awaited.is_none_or(|ledger| self.may_begin(Lane::Outage(ledger), 0)) {
-            self.dormancy.dark = dark;
+        if dark != self.cx.dark && awaited.is_none_or(|ledger| self.may_begin(Lane::Outage(ledger), 0)) {
+            self.cx.dark = dark;
+            self.pacemaker.release();
             self.look_again();
         }
     }

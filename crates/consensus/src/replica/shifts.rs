@@ -27,6 +27,8 @@ pub(super) struct Shifts {
     /// The validators that the process hasn't heard for a while.
     gone: Vec<Identity>,
     is_on: bool,
+    /// The queue has called this shift and counts it as a whole one, so the replica may [leave](super::leaving) its view.
+    may_leave: bool,
     ended_at: Option<Duration>,
     /// The shift has yet to have a whole turn, in which the driver hands over what it has kept back.
     is_new: bool,
@@ -106,13 +108,17 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.may_begin(Lane::Chores, self.cx.now.wall_ms)
     }
 
+    pub(super) fn lacks_shift_to_leave(&self) -> bool {
+        self.cx.has_lookout && self.cx.config.partition.is_opened() && !self.shifts.may_leave
+    }
+
     fn must_wait(&self) -> bool {
         self.cx.has_lookout && self.cx.ledgers().len() > 1 && !self.shifts.is_on
     }
 
     /// An account has a place for its next hold even if that isn't due, so another's backlog never stands before it.
     fn line_up_due_block(&mut self, due_ms: u64) {
-        if let Some(&dark) = self.dormancy.dark.first() {
+        if let Some(&dark) = self.cx.dark.first() {
             self.shifts.ranks.insert(Lane::Outage(dark), due_ms);
             return;
         }
@@ -125,8 +131,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     /// The shift begins with the leader too. Its answer, and that of one more validator, show whether there is room for more.
     pub(crate) fn on_called(&mut self) {
+        self.shifts.may_leave = !self.has_light_upkeep();
+        self.pacemaker.release();
         self.begin_shift();
-        let (cx, is_live) = (&self.cx, |ledger: &&LedgerId| !self.dormancy.dark.contains(ledger));
+        let (cx, is_live) = (&self.cx, |ledger: &&LedgerId| !self.cx.dark.contains(ledger));
         let leader = self.pacemaker.leader(cx, *cx.served().iter().find(is_live).unwrap_or(&cx.ledgers()[0]));
         let others = cx.members.everyone().members().filter(|&peer| ![leader, cx.me].contains(&peer));
         let others = Vec::from_iter(others.filter(|peer| !self.is_silent(peer)));
@@ -159,10 +167,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.chain.committed() + self.storage.download_steps()
     }
 
-    /// Takes its part of the [budget](crate::pacemaker::Budget), and whether other replicas wait for a shift.
-    pub(crate) fn restrain(&mut self, slices: u32, has_backlog: bool) {
+    /// Takes its part of the [budget](crate::pacemaker::Budget), whether other replicas wait for a shift, and whether several
+    /// wait to leave their views.
+    pub(crate) fn restrain(&mut self, slices: u32, has_backlog: bool, has_stalls: bool) {
         self.shifts.slices = if self.is_awaited() { 1 } else { slices };
-        let is_crowded = has_backlog && self.can_wait();
+        let is_crowded = (has_backlog && self.can_wait()) || (has_stalls && self.cx.config.partition.is_opened());
         self.detector.set_leniency(self.shifts.slices.max(LENIENCY_IN_BACKLOG * u32::from(is_crowded)));
         if self.cx.is_paused && self.paused_until().is_none() {
             self.look_again();
@@ -170,7 +179,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     }
 
     pub(super) fn paused_until(&self) -> Option<Duration> {
-        Some(self.cx.now.monotonic + pause(self.cx.config.partition, self.shifts.slices, self.cx.now.wall_ms)?)
+        let for_budget = pause(self.cx.config.partition, self.shifts.slices, self.cx.now.wall_ms);
+        for_budget.map(|pause| self.cx.now.monotonic + pause).or_else(|| self.held_until())
     }
 
     fn note_client(&mut self) {
@@ -252,12 +262,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
             self.schedule.want_tick();
         } else if self.shifts.is_on && self.has_done_upkeep() {
             (self.shifts.is_on, self.shifts.ended_at) = (false, Some(self.cx.now.monotonic));
+            self.shifts.may_leave = false;
+        } else if self.shifts.may_leave && self.is_lent() && self.cx.dark.is_empty() && !self.pacemaker.has_failed() {
+            self.shifts.may_leave = false;
         }
         // No leader can order a dark ledger's news.
-        let is_dark = |lane: &Lane| self.dormancy.dark.iter().any(|&dark| *lane == Lane::Party(Party::Operator(dark)));
+        let is_dark = |lane: &Lane| self.cx.dark.iter().any(|&dark| *lane == Lane::Party(Party::Operator(dark)));
         let ranks =
             Ranks::from_iter(self.shifts.ranks.iter().filter(|(lane, _)| !is_dark(lane)).map(|(l, r)| (*l, *r)));
-        match () {
+        match self.place_to_leave() {
+            Some(place) => Need::Shift(ranks.into_iter().chain([place]).collect()),
             _ if self.shifts.is_on => Need::OnShift,
             _ if ranks.is_empty() => Need::Nothing,
             _ => Need::Shift(ranks),
@@ -267,7 +281,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Whether a captain can make the blocks that its upkeep needs.
     pub(crate) fn has_light_upkeep(&self) -> bool {
         self.is_lent()
-            && self.dormancy.dark.is_empty()
+            && self.cx.dark.is_empty()
+            && !(self.is_held_back() || self.shifts.may_leave)
             && !self.cx.mine().iter().any(|&ledger| self.pacemaker.wants_another_view(ledger))
     }
 

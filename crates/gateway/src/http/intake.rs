@@ -178,6 +178,9 @@ impl<'a> Intake<'a> {
             return changes::begin(request, self.router, permit, reply);
         }
         let is_new_booking = matches!(op, Operation::Book(book) if !book.give_up);
+        if is_new_booking {
+            self.router.require_members(network, partition)?;
+        }
         let Ok(seat) = (if is_new_booking { self.shared.seats.take(partition) } else { Ok(None) }) else {
             self.turn_away(reply, operator, op.key());
             return Ok(());

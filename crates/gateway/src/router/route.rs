@@ -19,6 +19,8 @@ pub struct Route {
     /// ledger's readers can't starve another's.
     pub parties: BTreeMap<Option<LedgerId>, Party>,
     pub solo: AtomicBool,
+    /// It is a base chain, of whose validators the process hears no quorum.
+    pub dark: AtomicBool,
     /// Some member isn't known to have opened its side.
     pub half_open: AtomicBool,
     /// Its worker has stood still for seconds. That alone is set from outside.

@@ -31,6 +31,14 @@ impl WriteKind {
 }
 
 impl Router {
+    /// A bundle with a dark ledger can't commit, and what it pulls or opens would cost its partition a solo round and a merge.
+    /// If all of its ledgers seem dark, this gateway may be the one that is cut off.
+    pub fn require_members(&self, network: &Network, partition: PartitionId) -> Result<(), OpError> {
+        let Some(members) = partition.members() else { return Ok(()) };
+        let dark = members.iter().filter(|&&ledger| self.route(network.base_chain(ledger)).dark.load(Relaxed));
+        if (1..members.len()).contains(&dark.count()) { Err(errors::dark_member()) } else { Ok(()) }
+    }
+
     /// The gate that a write must pass, if the partition takes such writes now.
     pub fn write_gate(
         &self,

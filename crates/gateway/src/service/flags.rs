@@ -69,6 +69,7 @@ impl Flags {
         (self.due_ms, self.is_invalid) = (context.now_ms + REFRESH_INTERVAL_MS, false);
         let status = context.replica.status();
         route.solo.store(!status.joint, Relaxed);
+        route.dark.store(context.ledgers().len() == 1 && !context.replica.dark_ledgers().is_empty(), Relaxed);
         route.half_open.store(context.view().unopened_member().is_some(), Relaxed);
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();

@@ -125,3 +125,19 @@ fn a_dark_ledgers_partitions_get_few_blocks_and_cost_no_captain_its_office() {
     sea.run(10_000);
     assert!(sea.longest(since, all) < u128::MAX && through(&mut sea, 0, |_| {}) <= PROMPT_MS);
 }
+
+#[test]
+fn a_new_captain_that_is_cut_off_from_a_partner_stalls_their_bundles_once() {
+    let mut sea = Sea::new(Some(BEAT));
+    let id = partition(&[0, 4]);
+    let (first, _) = sea.leader(id);
+    through(&mut sea, 1_000, |sea| sea.kill(first));
+    let (captain, _) = sea.leader(id);
+    let is_cut = move |one, other| one == captain && LEDGERS[4].contains(&other);
+    sea.meddler = Some(Box::new(move |from, to, _| !is_cut(from, to) && !is_cut(to, from)));
+    sea.load(4_500, 1);
+    let since = sea.now;
+    sea.load(4_000, 1);
+    sea.run(1_000);
+    assert!(sea.leader(id).0 != captain && sea.longest(since, all) < 800, "{:?}", sea.notes);
+}

@@ -7,6 +7,7 @@ mod imports;
 mod newcomers;
 mod offenders;
 mod sea;
+mod stalls;
 mod storms;
 
 use std::collections::BTreeSet;
