@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow};
 use rayon::prelude::*;
 
 use crate::json::{
-    Booking, Chain, Change, Hold, Kind, Line, Listed, Listing, Lot, Movement, Outcome, Request, Row, Standing, Status,
-    Unit,
+    Booking, Capacity, Chain, Change, Hold, Kind, Line, Listed, Listing, Lot, Movement, Outcome, Request, Row,
+    Standing, Status, Unit,
 };
 use crate::name::{Name, Token};
 use crate::report::{Promise, Report};
@@ -70,6 +70,7 @@ pub enum View {
         free: Listing,
         booked: Listing,
         pending: Listing,
+        capacity: Option<Capacity>,
     },
     /// An operator is shown only its own `ledger`'s legs.
     Booking {
@@ -338,7 +339,8 @@ fn read(line: usize, Line { op, sent_ms, done_ms, outcome, account, .. }: Line) 
         _ => {
             // The replay takes a closed unit for a free one that no booking may have.
             let pending = outcome.pending.unwrap_or(Listing::Units(Default::default()));
-            View::Pool { pool: op.pool, free: outcome.free?.and(outcome.closed), booked: outcome.booked?, pending }
+            let (free, booked) = (outcome.free?.and(outcome.closed), outcome.booked?);
+            View::Pool { pool: op.pool, free, booked, pending, capacity: outcome.capacity }
         }
     };
     // A read that accepts overlap may have asked only one ledger, and may show what another reader doesn't yet.

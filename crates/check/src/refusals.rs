@@ -74,6 +74,8 @@ fn is_possible(Write { op, chain, given_up_ms, known_ms, .. }: &Write, outcome: 
         "insufficient_overlap" => chain.ledger.is_none() && chain.partition.ledgers().count() > 1,
         "account_suspended" | "account_limit" => is_bundle || matches!(op.op, Kind::Confirm | Kind::Extend),
         "not_allowed" => is_bundle || matches!(op.op, Kind::Stock | Kind::Move),
+        "not_shared" | "stale_version" => op.op == Kind::SetCapacity,
+        "has_capacity" => (op.op == Kind::Book && leg.is_some()) || matches!(op.op, Kind::Stock | Kind::SetRules),
         "already_stocked" => op.op == Kind::Stock,
         "unknown_account" | "too_many_accounts" | "invalid_validators" => chain.ledger.is_some(),
         _ => true,

@@ -3,7 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
-use crate::json::{Kind, Units};
+use crate::json::{Capacity, Kind, Unit, Units};
 use crate::keys::Write;
 use crate::name::Name;
 use crate::pool_state::PoolState;
@@ -31,6 +31,7 @@ pub struct Inventory {
     stock: HashMap<Pool, HashMap<Name, RoaringBitmap>>,
     /// The pools that began with rules.
     ruled: HashMap<Pool, Rules>,
+    counted: HashMap<Pool, Capacity>,
 }
 
 impl Inventory {
@@ -38,6 +39,12 @@ impl Inventory {
     pub fn add_rules(&mut self, ledger: &str, pool: &str, rules: serde_json::Value) -> serde_json::Result<()> {
         self.ruled.insert((Name::new(ledger), Name::new(pool)), serde_json::from_value(rules)?);
         Ok(())
+    }
+
+    /// Its units are on the base chain, which has its ledger's name.
+    pub fn add_capacity(&mut self, ledger: &str, pool: &str, units: u32, version: u64) {
+        self.add(ledger, pool, ledger, (0..=u16::MAX).take(units as usize));
+        self.counted.insert((Name::new(ledger), Name::new(pool)), Capacity { units: units.into(), version });
     }
 
     pub fn add(&mut self, ledger: &str, pool: &str, partition: &str, units: impl IntoIterator<Item = u16>) {
@@ -59,10 +66,17 @@ pub struct Origins<'a> {
 
 impl<'a> Origins<'a> {
     pub fn new(writes: &[Write], inventory: &'a Inventory, scope: Scope, report: &mut Report) -> Self {
-        let withdrawals = writes.iter().filter(|write| write.op.op == Kind::Withdraw);
-        let withdrawn: HashSet<Pool> =
-            withdrawals.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))).collect();
-        let mut created = HashMap::<Pool, RoaringBitmap>::default();
+        let pools_of = |is_meant: fn(&Write) -> bool| {
+            let meant = writes.iter().filter(|write| is_meant(write));
+            HashSet::<Pool>::from_iter(
+                meant.flat_map(|write| write.op.pools.iter().map(|pool| (write.op.ledger, *pool))),
+            )
+        };
+        let withdrawn = pools_of(|write| matches!(write.op.op, Kind::Withdraw | Kind::SetCapacity));
+        // A count stocks the pool that a rule has made.
+        let made = pools_of(|write| write.op.create && write.committed().is_some());
+        let counted = pools_of(|write| write.op.op == Kind::SetCapacity && write.committed().is_some());
+        let mut created = HashMap::from_iter(made.intersection(&counted).map(|&pool| (pool, RoaringBitmap::new())));
         let stocks = writes.iter().filter(|write| write.op.op == Kind::Stock && write.committed().is_some());
         for (write, pool) in
             stocks.flat_map(|write| write.op.pools.iter().map(move |pool| (write, (write.op.ledger, *pool))))
@@ -83,9 +97,13 @@ impl<'a> Origins<'a> {
         }
         let mut offered = HashMap::<Pool, RoaringBitmap>::default();
         for write in writes.iter().filter(|write| write.is_unresolved || write.committed().is_some()) {
-            if let (Kind::Stock, Some(Units(units))) = (write.op.op, &write.op.units) {
-                write.op.pools.iter().for_each(|pool| *offered.entry((write.op.ledger, *pool)).or_default() |= units);
-            }
+            let units = match (write.op.op, &write.op.units, write.op.capacity) {
+                (Kind::Stock, Some(Units(units)), _) => units,
+                // It adds the lowest numbers that the pool lacks.
+                (Kind::SetCapacity, _, Some(most)) => &RoaringBitmap::from_iter(0..most.min(1 << Unit::BITS) as u32),
+                _ => continue,
+            };
+            write.op.pools.iter().for_each(|pool| *offered.entry((write.op.ledger, *pool)).or_default() |= units);
         }
         let mut departures = HashMap::<_, Vec<_>>::default();
         for write in writes.iter().filter(|write| write.op.op == Kind::LeavePartner && write.may_count()) {
@@ -121,6 +139,10 @@ impl<'a> Origins<'a> {
 
     pub fn first_rules(&self, pool: Pool) -> Option<&'a Rules> {
         self.inventory.ruled.get(&pool)
+    }
+
+    pub fn first_capacities(&self) -> &'a HashMap<Pool, Capacity> {
+        &self.inventory.counted
     }
 
     /// The inventory's units of the pool, by partition.

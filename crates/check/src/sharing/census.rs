@@ -31,7 +31,7 @@ impl<'a> Uses<'a> {
     pub(super) fn check_reads(&self, history: &History, report: &mut Report) {
         let mut sightings = BTreeMap::<Pool, Vec<Sighting>>::new();
         for read in history.reads.iter().filter(|read| read.is_latest) {
-            if let (View::Pool { pool, free, booked, pending }, Some(ledger)) = (&read.view, read.chain.ledger)
+            if let (View::Pool { pool, free, booked, pending, .. }, Some(ledger)) = (&read.view, read.chain.ledger)
                 && (self.rules.ever((ledger, *pool)).any(|rules| rules.shared) || self.left_ms(ledger).is_some())
             {
                 let settled = free.clone().and(Some(booked.clone()));
@@ -98,7 +98,11 @@ impl<'a> Uses<'a> {
 
     /// After the pool's last write, the last reads of its partitions show each unit once.
     fn check_all_found(&self, pool: Pool, sightings: &[Sighting], report: &mut Report) {
-        let Some(mut missing) = self.origins.all_units(pool).filter(|_| self.is_whole(pool)) else { return };
+        let Some(mut missing) =
+            self.origins.all_units(pool).filter(|_| self.is_whole(pool) && !self.counts.covers(pool))
+        else {
+            return;
+        };
         let mut partitions: BTreeSet<Name> = self.origins.listed(pool).map(|(partition, _)| *partition).collect();
         let mut quiet_ms = f64::NEG_INFINITY;
         for (_, write) in self.of(pool) {

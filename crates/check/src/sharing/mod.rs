@@ -1,12 +1,15 @@
-//! Shared pools and caps, which no one partition's replay can judge. Pulls are in no history, so these checks rest on what
+//! Shared pools, their counts and caps, which no one partition's replay can judge. Pulls are in no history, so these checks rest on what
 //! all partitions had together.
 
+mod capacity;
 mod census;
+mod counts;
 mod refusals;
 mod serving;
 
 use foldhash::{HashMap, HashSet};
 
+use self::counts::Counts;
 use crate::bookings::Fates;
 use crate::history::History;
 use crate::json::{Chain, Hold, Kind, Request};
@@ -22,6 +25,7 @@ struct Uses<'a> {
     fates: &'a Fates,
     origins: &'a Origins<'a>,
     rules: &'a Rulebook<'a>,
+    counts: Counts<'a>,
     by_pool: HashMap<Pool, Vec<usize>>,
     /// Moves of every pool that got no final answer.
     blind_moves: Vec<&'a Write<'a>>,
@@ -33,10 +37,11 @@ struct Uses<'a> {
 
 pub fn check(history: &History, writes: &[Write], fates: &Fates, origins: &Origins, rules: &Rulebook) -> Report {
     let mut report = Report::default();
-    if !rules.is_empty() || writes.iter().any(|write| write.op.op == Kind::LeavePartner) {
+    if !rules.is_empty() || writes.iter().any(|write| matches!(write.op.op, Kind::LeavePartner | Kind::SetCapacity)) {
         let uses = Uses::new(writes, fates, origins, rules);
         writes.iter().for_each(|write| uses.check_refusal(write, &mut report));
         uses.check_reads(history, &mut report);
+        uses.check_capacities(history, &mut report);
     }
     report
 }
@@ -72,7 +77,17 @@ impl<'a> Uses<'a> {
         let blind_moves = writes.iter().filter(|write| write.op.all && write.is_unresolved).collect();
         let answered = writes.iter().filter(|write| write.op.op == Kind::Book && write.outcome.is_some());
         let admitted = answered.flat_map(|write| write.op.legs.iter().map(|leg| (write.account, leg.ledger))).collect();
-        Self { writes, fates, origins, rules, by_pool, blind_moves, reached, admitted }
+        Self {
+            writes,
+            fates,
+            origins,
+            rules,
+            counts: Counts::new(writes, origins),
+            by_pool,
+            blind_moves,
+            reached,
+            admitted,
+        }
     }
 
     fn of(&self, pool: Pool) -> impl Iterator<Item = (usize, &'a Write<'a>)> {
@@ -90,7 +105,7 @@ impl<'a> Uses<'a> {
         first.map_or(f64::INFINITY, |(_, ms)| *ms)
     }
 
-    /// Whether the history has all that happened to the pool, and no unit of it was taken out of sale.
+    /// Whether the history has all that happened to the pool, and no unit of it was taken out of sale, but by a count.
     fn is_whole(&self, pool: Pool) -> bool {
         let spoils = |write: &Write| match write.op.op {
             Kind::Retire | Kind::Withdraw => write.may_count(),

@@ -144,8 +144,15 @@ impl Uses<'_> {
             let pool = Some((leg.ledger, name))
                 .filter(|&pool| self.rules.between(pool, write.span()).all(|rules| allows(name, rules)))?;
             let stock = self.within_reach(write, pool)?;
-            let Taken { units, unseen, .. } = self.taken(write, pool, |_| true);
             let room = if minds_caps { self.room_under_cap(write, pool) } else { u64::MAX };
+            let Taken { units, unseen, .. } = self.taken(write, pool, |_| true);
+            if self.counts.covers(pool) {
+                // Its numbers come and go, so only how many there are is known.
+                let gone = self.origins.all_units(pool)?.len() - stock.len() + units.len();
+                let least = self.counts.between(pool, write.span()).map(|count| count.units).min()??;
+                let free = RoaringBitmap::from_iter(0..least.saturating_sub(gone) as u32);
+                return (!wanted.names_units()).then_some(Spare { pool, free, unseen, room });
+            }
             Some(Spare { pool, free: stock - units, unseen, room })
         };
         Some(Offer { wanted, pools: wanted.pools.iter().map(spare).collect::<Option<_>>()? })
@@ -163,6 +170,9 @@ impl Uses<'_> {
         let counts = |partition| is_shared || partition == write.chain.partition;
         let (mut stock, mut gone) = (RoaringBitmap::new(), RoaringBitmap::new());
         self.origins.listed(pool).filter(|(partition, _)| counts(**partition)).for_each(|(_, units)| stock |= units);
+        if self.counts.covers(pool) {
+            stock = self.origins.all_units(pool).filter(|_| is_shared)?;
+        }
         for (_, other) in self.of(pool).filter(|(_, other)| other.may_count() && other.sent_ms <= until_ms) {
             match (other.op.op, &other.op.units) {
                 (Kind::Stock, Some(Units(units))) if other.done_ms < from_ms && counts(other.op.partition) => {

@@ -13,7 +13,7 @@ impl<'a> Side<'a> {
     pub(super) fn read(&mut self, read: &'a Read) {
         self.line = read.line;
         match &read.view {
-            View::Pool { pool, free, booked, pending } => self.read_pool(read, *pool, [free, booked, pending]),
+            View::Pool { pool, free, booked, pending, .. } => self.read_pool(read, *pool, [free, booked, pending]),
             View::Search(page) => self.search(read, page),
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Each test has a sound history, and changes it so that it breaks one promise.
 
 mod amending;
+mod capacity;
 mod certifying;
 mod changing;
 mod control;

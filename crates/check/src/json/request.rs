@@ -1,30 +1,13 @@
-//! A history's lines, as the public interface describes them. Unknown fields are ignored.
+//! What a client has sent.
 
-use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::RangeInclusive;
 
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, de};
 
+use super::{Hold, Listing, Lot, Units};
 use crate::changing::OldTrip;
 use crate::name::{Name, Token};
 use crate::rules::GivenRules;
-
-/// A unit's number within its pool.
-pub type Unit = u16;
-
-#[derive(Deserialize)]
-pub struct Line {
-    pub op: Request,
-    pub sent_ms: f64,
-    pub done_ms: Option<f64>,
-    pub outcome: Option<Outcome>,
-    /// The account that the client's token stands for, if the client knows it.
-    pub account: Option<Name>,
-    /// The key with which the gateway signs this write, if the client knows it.
-    pub signer: Option<Name>,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +29,7 @@ pub enum Kind {
     Close,
     Reopen,
     SetRules,
+    SetCapacity,
     Revoke,
     Amend,
     Attest,
@@ -108,7 +92,15 @@ pub struct Request {
     #[serde(default)]
     pub pools: Box<[Name]>,
     pub count: Option<u64>,
+    /// These two are filled in from `amount`. A `set_capacity` that has no capacity lifts it.
+    #[serde(skip)]
     pub units: Option<Units>,
+    #[serde(skip)]
+    pub capacity: Option<u64>,
+    #[serde(rename = "units")]
+    amount: Option<Listing>,
+    #[serde(default)]
+    pub version: u64,
     #[serde(default)]
     pub all: bool,
     #[serde(default)]
@@ -195,6 +187,11 @@ impl Request {
             }
             None => {}
         }
+        match self.amount.take() {
+            Some(Listing::Units(units)) => self.units = Some(Units(units)),
+            Some(Listing::Count(count)) => self.capacity = Some(count),
+            None => {}
+        }
         match self.source.take() {
             Some(Source::Partition(name)) => self.from = Some(name),
             Some(Source::Units(lots)) => self.expected = Some(lots),
@@ -216,7 +213,8 @@ impl Request {
         let operator =
             (self.ledger, self.pool, &self.pools, self.count, &self.units, self.all, self.page, self.from, self.to);
         let rules = self.rules.as_ref().map(|given| (given.rules, self.merge.then_some(&given.names)));
-        let standing = (self.account, &self.identities, self.max_units, self.suspended, rules);
+        let standing =
+            (self.account, &self.identities, self.max_units, self.suspended, rules, self.capacity, self.version);
         let flags = [self.same_units, self.all_or_none, self.create, self.revokes_by_leg()];
         (
             self.op,
@@ -370,6 +368,13 @@ pub struct Wanted {
     pub offer: Option<Box<Offer>>,
 }
 
+impl Wanted {
+    /// Whether it takes units for more than tokens, which those of a pool with a count are.
+    pub fn names_units(&self) -> bool {
+        self.same_units || self.units.is_some()
+    }
+}
+
 /// Its signature is taken on trust, as a certificate's is.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Offer {
@@ -408,306 +413,4 @@ impl From<WrittenLeg> for Leg {
         options.iter_mut().for_each(|option| option.same_units |= same_units);
         Self { ledger, options, ..Self::default() }
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Status {
-    Committed,
-    Refused,
-    #[default]
-    Pending,
-    Error,
-    Ok,
-}
-
-#[derive(Debug, Default, Deserialize)]
-pub struct Outcome {
-    pub status: Status,
-    pub key: Option<Box<str>>,
-    pub partition: Option<Name>,
-    pub height: Option<u64>,
-    pub index: Option<u32>,
-    pub assurance: Option<Name>,
-    #[serde(default)]
-    pub holds: Box<[Hold]>,
-    /// What a move of `all` moved. Reading turns these into `holds`.
-    #[serde(default)]
-    pub moved: Box<[Lot]>,
-    /// That of a change's old partition. Reading turns its `holds` into `released`.
-    pub replaced: Option<Box<Outcome>>,
-    #[serde(skip)]
-    pub released: Box<[Hold]>,
-    pub pages: Option<u32>,
-    pub reason: Option<Name>,
-    pub leg: Option<usize>,
-    pub effect: Option<Name>,
-    pub error: Option<Failure>,
-    pub token: Option<Token>,
-    pub free: Option<Listing>,
-    pub booked: Option<Listing>,
-    pub pending: Option<Listing>,
-    pub closed: Option<Listing>,
-    pub booking: Option<Box<Booking>>,
-    pub bookings: Option<Box<[Listed]>>,
-    pub account: Option<Box<Standing>>,
-    pub statement: Option<Box<Statement>>,
-    pub expires_ms: Option<u64>,
-    pub time_ms: Option<u64>,
-    pub terms: Option<Name>,
-    #[serde(default)]
-    pub passed_over: Box<[Name]>,
-    pub pools: Option<Box<[Row]>>,
-    pub changes: Option<Box<[Change]>>,
-    #[serde(default)]
-    pub moves: Box<[Movement]>,
-    pub next: Option<Name>,
-    #[serde(default)]
-    pub more: bool,
-    /// A move or a withdrawal left units whose release had no verdict yet.
-    #[serde(default)]
-    pub unsettled: bool,
-    /// Set by a client that got a certificate which did not verify.
-    #[serde(default)]
-    pub unverified: bool,
-}
-
-impl Outcome {
-    /// What a repeated key must get again.
-    pub fn result(&self) -> impl PartialEq {
-        let verdict = (self.status, self.reason, self.leg, self.effect, self.expires_ms);
-        (verdict, self.height, self.index, &self.holds, &self.released, &self.statement)
-    }
-
-    /// Whether a refusal names this leg, or none.
-    pub fn may_blame(&self, leg: usize) -> bool {
-        self.leg.is_none_or(|named| named == leg)
-    }
-
-    pub fn is_overlap(&self) -> bool {
-        self.assurance.is_some_and(|assurance| assurance.as_str() == "overlap")
-    }
-
-    pub fn effect(&self) -> &'static str {
-        self.effect.map_or("", Name::as_str)
-    }
-
-    pub fn reason(&self) -> &'static str {
-        self.reason.map_or("", Name::as_str)
-    }
-}
-
-#[derive(Clone, Debug, Deserialize)]
-pub struct Failure {
-    pub code: Name,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct Booking {
-    pub state: Name,
-    #[serde(default)]
-    pub holds: Box<[Hold]>,
-    pub expires_ms: Option<u64>,
-    pub terms: Option<Name>,
-    #[serde(default)]
-    pub legs: Box<[LegNote]>,
-}
-
-/// What a read shows of a leg besides its units, or what a feed shows of an amendment.
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct LegNote {
-    pub leg: usize,
-    pub mark: Option<Box<str>>,
-    #[serde(default)]
-    pub waive: bool,
-    pub ledger: Option<Name>,
-    pub terms: Option<Box<str>>,
-}
-
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Statement {
-    pub ledger: Name,
-    pub account: Name,
-    pub count: u64,
-    pub hash: Box<str>,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct Listed {
-    pub account: Name,
-    pub booking: Box<str>,
-    pub partition: Name,
-    #[serde(flatten)]
-    pub details: Booking,
-}
-
-/// What one ledger allows an account, and how many of its units the account has in one partition.
-#[derive(Debug, Deserialize)]
-pub struct Standing {
-    pub name: Name,
-    pub suspended: bool,
-    pub max_units: Option<u32>,
-    pub units: u64,
-}
-
-/// One pool of a search.
-#[derive(Debug, Deserialize)]
-pub struct Row {
-    pub pool: Name,
-    pub free: u32,
-    pub booked: u32,
-    pub pending: u32,
-    #[serde(default)]
-    pub closed: u32,
-    #[serde(default)]
-    pub elsewhere: BTreeMap<Name, u32>,
-}
-
-/// One item of a feed.
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Change {
-    pub height: u64,
-    pub account: Name,
-    pub booking: Box<str>,
-    pub state: Name,
-    pub holds: Box<[Hold]>,
-    /// What a cancel or a revocation of some legs has freed. The state is then unchanged.
-    pub released: Option<Box<[Hold]>>,
-    pub terms: Option<Box<str>>,
-    pub time_ms: Option<u64>,
-    pub replaced_by: Option<Box<str>>,
-    pub revoked_by: Option<Name>,
-    pub amended: Option<LegNote>,
-    pub intent: Option<IntentNote>,
-    pub extended_to_ms: Option<u64>,
-    pub reason: Option<Box<str>>,
-    #[serde(default)]
-    pub legs: Box<[LegNote]>,
-    /// How many bytes the history has put in front of the booking's key.
-    #[serde(skip)]
-    pub qualifier: usize,
-}
-
-/// A step of a change of suppliers, which leaves the booking as it is.
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct IntentNote {
-    pub key: Box<str>,
-    pub state: Name,
-    pub expires_ms: u64,
-}
-
-impl Change {
-    /// Whether its booking enters the state, and wasn't in it already.
-    pub fn is_step(&self) -> bool {
-        self.released.is_none() && self.amended.is_none() && self.extended_to_ms.is_none() && self.intent.is_none()
-    }
-}
-
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Hold {
-    #[serde(default)]
-    pub leg: usize,
-    pub ledger: Name,
-    pub pool: Name,
-    pub units: Box<[Unit]>,
-}
-
-/// A move or a withdrawal in a ledger's feed.
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Movement {
-    pub height: u64,
-    pub key: Box<str>,
-    pub to: Option<Name>,
-    pub moved: Box<[Lot]>,
-}
-
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct Lot {
-    pub pool: Name,
-    pub units: Units,
-}
-
-impl Hold {
-    pub fn set(&self) -> RoaringBitmap {
-        self.units.iter().map(|unit| u32::from(*unit)).collect()
-    }
-}
-
-/// A set of units, written as a list or as ranges such as `"0-99,120"`.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Units(pub RoaringBitmap);
-
-/// A read's units of one kind, or only their number.
-#[derive(Clone, Debug)]
-pub enum Listing {
-    Count(u64),
-    Units(RoaringBitmap),
-}
-
-impl Listing {
-    pub fn and(self, other: Option<Listing>) -> Listing {
-        match (self, other) {
-            (own, None) => own,
-            (Self::Units(own), Some(Self::Units(other))) => Self::Units(own | other),
-            (own, Some(other)) => Self::Count(own.count().saturating_add(other.count())),
-        }
-    }
-
-    pub fn count(&self) -> u64 {
-        match self {
-            Self::Count(count) => *count,
-            Self::Units(units) => units.len(),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Listing {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ListingVisitor)
-    }
-}
-
-impl<'de> Deserialize<'de> for Units {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Listing::deserialize(deserializer)? {
-            Listing::Units(units) => Ok(Self(units)),
-            Listing::Count(_) => Err(de::Error::custom("units are a list or a range")),
-        }
-    }
-}
-
-struct ListingVisitor;
-
-impl<'de> de::Visitor<'de> for ListingVisitor {
-    type Value = Listing;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a list, range or number of units")
-    }
-
-    fn visit_u64<E>(self, count: u64) -> Result<Listing, E> {
-        Ok(Listing::Count(count))
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Listing, E> {
-        let mut units = RoaringBitmap::new();
-        for range in text.split(',') {
-            units.insert_range(parse_range(range).ok_or_else(|| E::custom(format!("{range:?} is no range of units")))?);
-        }
-        Ok(Listing::Units(units))
-    }
-
-    fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Listing, A::Error> {
-        let mut units = RoaringBitmap::new();
-        while let Some(unit) = list.next_element::<Unit>()? {
-            units.insert(unit.into());
-        }
-        Ok(Listing::Units(units))
-    }
-}
-
-fn parse_range(text: &str) -> Option<RangeInclusive<u32>> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    let number = |text: &str| text.trim().parse::<Unit>().ok().map(u32::from);
-    Some(number(first)?..=number(last)?)
 }
