@@ -49,10 +49,34 @@ impl<'a> Settings<'a> {
     }
 }
 
+/// By account and partition, when its first change of suppliers was sent. Only that lets a removed account's keys linger there.
+struct Changers(HashMap<(Option<Name>, Name), f64>);
+
+impl Changers {
+    fn new(writes: &[Write]) -> Self {
+        let mut first = HashMap::<_, f64>::default();
+        for write in writes.iter().filter(|write| write.op.old_trip.is_some() || write.op.is_finish) {
+            let sent_ms = first.entry((write.account, write.chain.partition)).or_insert(f64::INFINITY);
+            *sent_ms = sent_ms.min(write.attempted_ms[0]);
+        }
+        Self(first)
+    }
+
+    /// Whether this ledger may have removed the write's account while that had a change under way in the partition.
+    fn may_be_parting(&self, settings: &Settings, ledger: Name, write: &Write) -> bool {
+        let removes = |op: Option<&Request>| op.is_some_and(|op| op.identities.is_empty());
+        let mut accounts = settings.0.keys().filter(|(kind, of, account)| {
+            (*kind, *of) == (Kind::AdmitAccount, ledger) && write.account.is_none_or(|own| Some(own) == *account)
+        });
+        self.0.get(&(write.account, write.chain.partition)).is_some_and(|&sent_ms| sent_ms <= write.known_ms)
+            && accounts.any(|&(kind, _, account)| settings.may_for(account, kind, ledger, write, removes))
+    }
+}
+
 pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
-    let settings = Settings::new(writes);
+    let (settings, changers) = (Settings::new(writes), Changers::new(writes));
     for write in writes.iter().filter(|write| write.chain.ledger.is_none()) {
-        write.outcome.inspect(|outcome| check_refusal(&settings, write, outcome, report));
+        write.outcome.inspect(|outcome| check_refusal((&settings, &changers), write, outcome, report));
     }
     let retired = retired_pools(writes);
     let mut own: Vec<_> = writes.iter().zip(&fates.of).filter(|(write, _)| write.account.is_some()).collect();
@@ -61,7 +85,7 @@ pub fn check(writes: &[Write], fates: &Fates, report: &mut Report) {
     let mut kept = HashMap::<_, u64>::default();
     for (write, fate) in own {
         let Some(outcome) = write.outcome else { continue };
-        check_signer(&settings, write, report);
+        check_signer((&settings, &changers), write, report);
         if write.chain.ledger.is_some() {
             continue;
         }
@@ -123,7 +147,7 @@ pub fn check_reads(history: &History, writes: &[Write], fates: &Fates, report: &
     }
 }
 
-fn check_refusal(settings: &Settings, write: &Write, outcome: &Outcome, report: &mut Report) {
+fn check_refusal((settings, changers): (&Settings, &Changers), write: &Write, outcome: &Outcome, report: &mut Report) {
     let (kind, bars): (_, fn(&Request) -> bool) = match outcome.reason() {
         "account_suspended" => (Kind::SuspendAccount, |op| op.suspended),
         "account_limit" => (Kind::LimitAccount, |op| op.max_units.is_some()),
@@ -135,18 +159,25 @@ fn check_refusal(settings: &Settings, write: &Write, outcome: &Outcome, report: 
             && write.chain.partition.ledgers().any(|own| own == *ledger)
             && write.account.is_none_or(|own| Some(own) == *account)
     });
-    let is_just = write.op.op != Kind::Cancel
-        && barring
-            .any(|&(_, ledger, account)| settings.may_for(account, kind, ledger, write, |op| op.is_some_and(bars)));
+    let is_barred =
+        barring.any(|&(_, ledger, account)| settings.may_for(account, kind, ledger, write, |op| op.is_some_and(bars)));
+    let is_parting = (kind == Kind::SuspendAccount && matches!(write.op.op, Kind::Book | Kind::Intent))
+        && write.chain.partition.ledgers().any(|ledger| changers.may_be_parting(settings, ledger, write));
+    let is_just = write.op.op != Kind::Cancel && (is_barred || is_parting);
     report.require(Promise::AccountStanding, is_just, write.line, || {
         format!("{:?} is refused as {}, but no ledger of its partition bars it", write.op.key, outcome.reason())
     });
 }
 
-fn check_signer(settings: &Settings, write: &Write, report: &mut Report) {
+fn check_signer((settings, changers): (&Settings, &Changers), write: &Write, report: &mut Report) {
     let Some(signer) = write.signer else { return };
     let kind = if write.chain.ledger.is_some() { Kind::RotateOperator } else { Kind::AdmitAccount };
-    let accepts = |ledger| settings.may(kind, ledger, write, |op| op.is_none_or(|op| op.identities.contains(&signer)));
+    let begins_nothing =
+        write.op.is_finish || (matches!(write.op.op, Kind::Book | Kind::Intent) && write.committed().is_none());
+    let accepts = |ledger| {
+        settings.may(kind, ledger, write, |op| op.is_none_or(|op| op.identities.contains(&signer)))
+            || (begins_nothing && changers.may_be_parting(settings, ledger, write))
+    };
     let is_accepted = write.chain.sides().filter_map(|side| side.ledger).all(accepts);
     report.require(Promise::AcceptedKeys, is_accepted, write.line, || {
         format!("{:?} is in the order, but only {signer} signed it, which had been rotated out", write.op.key)

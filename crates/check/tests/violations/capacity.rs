@@ -109,7 +109,8 @@ fn only_a_shared_pool_has_a_count_and_it_stays_shared() {
     breaks(BROKEN, &[count(3, 2, 1)]);
     passes(&half_full(&[order("retire", 3, json!({})), count(4, 2, 1)]));
 
-    for change in [order("set_rules", 5, json!({"rules": {"shared": false}})), stock("more", "hotel", "room", "4-6", 5)] {
+    for change in [order("set_rules", 5, json!({"rules": {"shared": false}})), stock("more", "hotel", "room", "4-6", 5)]
+    {
         let refusal = turned_down(change.clone(), "has_capacity");
         passes(&half_full(&[count(3, 2, 1), refusal.clone()]));
         passes(&half_full(&[count(3, 2, 1), lift(4, 2), change.clone()]));

@@ -208,6 +208,21 @@ fn an_intent_lasts_for_half_a_minute_to_an_hour_and_outlasts_no_deadline() {
 }
 
 #[test]
+fn a_removed_accounts_keys_linger_only_where_it_changes_a_trip_and_book_nothing() {
+    let removal = order("admit_account", 2, json!({"pools": [], "account": "tours", "identities": []}));
+    let signed = |line| with(line, json!({"account": "tours", "signer": "old"}));
+    let (trip, change) = (signed(book("a", 1, &[0], &[0])), signed(pending(flight(json!([])))));
+    let booking = signed(book("c", 5, &[1], &[1]));
+    let refusal = with(refused(booking.clone(), "account_suspended"), json!({"outcome": {"leg": null}}));
+    passes(&[trip.clone(), change.clone(), removal.clone(), refusal.clone()]);
+    breaks(Promise::AcceptedKeys, &[trip.clone(), change.clone(), removal.clone(), booking]);
+    breaks(Promise::AccountStanding, &[trip.clone(), change, refusal.clone()]);
+    for promise in [Promise::AcceptedKeys, Promise::AccountStanding] {
+        breaks(promise, &[trip.clone(), removal.clone(), refusal.clone()]);
+    }
+}
+
+#[test]
 fn only_the_accounts_feed_shows_how_a_change_has_ended() {
     let item = |height: u64, holds, more| {
         with(json!({"height": height, "account": "tours", "booking": "a", "state": "booked", "holds": holds}), more)
