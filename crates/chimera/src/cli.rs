@@ -10,8 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::commands::target::Key;
 use crate::commands::{
-    accounts, amend, available, bookings, charters, control, directory, ending, feed, items, manifest, offer, partners,
-    pools, rebalance, statement, status, stock, validators, verify,
+    accounts, amend, available, bookings, capacity, charters, control, directory, ending, feed, items, manifest, offer,
+    partners, pools, rebalance, statement, status, stock, validators, verify,
 };
 use crate::setup::{configure, genesis, keygen, tokens};
 use crate::{archive, demo, localnet, logging, recover, serve, tables};
@@ -75,6 +75,8 @@ enum Command {
     /// Loads inventory
     #[command(subcommand)]
     Stock(stock::Command),
+    /// Says how many units of shared pools may be booked, for a supplier that also sells elsewhere
+    Capacity(capacity::Args),
     /// Moves free units between a ledger's partitions
     Move(items::MoveArgs),
     /// Keeps moving free units to where they sell
@@ -192,6 +194,7 @@ impl Cli {
             Command::Send(args) => block_on(bookings::send(args)),
             Command::Verify(args) => block_on(verify::run(args)),
             Command::Stock(command) => block_on(stock::run(command)),
+            Command::Capacity(args) => block_on(capacity::run(args)),
             Command::Move(args) => block_on(items::move_items(args)),
             Command::Rebalance(args) => block_on(rebalance::run(args)),
             Command::Withdraw(args) => block_on(items::withdraw(args)),

@@ -113,6 +113,17 @@ pub async fn unlisted<'a>(
     Ok(names)
 }
 
+/// Those of the names that aren't on sale, and those of these that are retired.
+pub async fn off_sale<'a>(
+    connection: &Connection,
+    ledger: &str,
+    names: BTreeSet<&'a str>,
+) -> Result<[BTreeSet<&'a str>; 2]> {
+    let not_on_sale = unlisted(connection, ledger, names, false).await?;
+    let retired = &not_on_sale - &unlisted(connection, ledger, not_on_sale.clone(), true).await?;
+    Ok([not_on_sale, retired])
+}
+
 /// For those of these new names that have the [`look`] of one of the ledger's pools, that pool. It skips the pools whose
 /// beginning looks like none of theirs.
 pub async fn lookalikes<'a>(
@@ -188,8 +199,13 @@ pub async fn ensure_counted_or_known(
     ensure_known(connection, ledger, &others).await
 }
 
+/// The first few, each on a line of its own.
+pub fn listing<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    names.take(NAMES_SHOWN_MAX).map(|name| format!("\n  {}", printable(name))).collect()
+}
+
 pub fn refusal_of(ledger: &str, unknown: &BTreeSet<String>) -> Undone {
-    let shown: String = unknown.iter().take(NAMES_SHOWN_MAX).map(|name| format!("\n  {}", printable(name))).collect();
+    let shown = listing(unknown.iter().map(String::as_str));
     let count = counted(unknown.len(), "unknown pool");
     Undone::Refused(format!("{count} in {ledger}{shown}"))
 }

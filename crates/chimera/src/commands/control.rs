@@ -11,8 +11,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chimera_ops::limits::CLOSED_RANGES;
 use chimera_ops::{
-    Close, ErrorCode, ListBookings, NamedRules, OpKind, Operation, Outcome, PoolRule, PoolRules, Retire, Revoke, Run,
-    Search, SetRules, Status, UnitList, Units, nfc,
+    Close, Effect, ErrorCode, ListBookings, NamedRules, OpKind, Operation, Outcome, PoolRule, PoolRules, Reason,
+    Retire, Revoke, Run, Search, SetRules, Status, UnitList, Units, nfc,
 };
 use chimera_types::{Hash, Identity};
 use clap::builder::NonEmptyStringValueParser;
@@ -93,7 +93,7 @@ impl Selection {
 
 impl Selected {
     /// Does to the pools what `operation` makes of a key, the ledger and some of them. `done` is a word for that.
-    async fn apply(
+    pub async fn apply(
         &self,
         done: &str,
         operation: impl Fn(String, String, Vec<String>) -> Operation,
@@ -203,17 +203,29 @@ async fn write_all(connection: &Connection, keys: &Keys, operations: Vec<Operati
         Operation::Revoke(Revoke { key, pools, .. }) => Some((key.clone(), pools.join(", "))),
         _ => None,
     }));
-    let refusals = refusals(connection, keys, operations).await?;
-    let Some(first) = refusals.first() else { return Ok(()) };
+    let mut refusals = refusals(connection, keys, operations).await?;
+    let late = refusals.extract_if(.., |outcome| has_come_late(outcome)).count();
+    let Some(first) = refusals.first() else {
+        let problem = "the pools that have had a higher version keep their counts, and any others have this one";
+        ensure!(late == 0, Undone::Refused(problem.into()));
+        return Ok(());
+    };
     let names = refusals.iter().filter_map(|refusal| revoked.get(refusal.key.as_ref()?));
     names.for_each(|pools| eprintln!("Not revoked: {}", printable(pools)));
     Err(failure(first).context("some pools are left as they were"))
 }
 
+/// Whether some or all of a count's pools have had a higher version.
+pub fn has_come_late(outcome: &Outcome) -> bool {
+    outcome.reason == Some(Reason::StaleVersion) || outcome.effect == Some(Effect::Superseded)
+}
+
 async fn refusals(connection: &Connection, keys: &Keys, operations: Vec<Operation>) -> Result<Vec<Outcome>> {
     operations.iter().try_for_each(Operation::validate)?;
     let mut refusals = Vec::new();
-    let note = |outcome: Outcome| refusals.extend((outcome.status == Status::Refused).then_some(outcome));
+    let note = |outcome| {
+        refusals.extend(Some(outcome).filter(|own: &Outcome| own.status == Status::Refused || has_come_late(own)))
+    };
     let written = bulk::write(connection, "Sending", operations, note).await;
     written.with_context(|| format!("some pools may be left; {}", keys.advice()))?;
     Ok(refusals)
@@ -277,6 +289,9 @@ async fn close_listed(
         (parse_inventory_for(Step::Reopen, source, &connection.network)?, BTreeMap::<_, Vec<_>>::new());
     if let Some(row) = rows.iter().find(|row| connection.network.ledger(row.ledger).name != ledger) {
         bail!("row {} is of another ledger than {ledger}", row.number);
+    }
+    if let Some(row) = rows.iter().find(|row| row.count.is_some()) {
+        bail!("row {} has a capacity, and names no units", row.number);
     }
     for rows in rows.chunk_by(|a, b| a.pool == b.pool) {
         let units: Units = rows.iter().flat_map(|row| row.units.runs()).copied().collect();

@@ -6,6 +6,7 @@ pub mod amend;
 pub mod available;
 pub mod bookings;
 pub mod bulk;
+pub mod capacity;
 mod catalog;
 pub mod charters;
 pub mod control;

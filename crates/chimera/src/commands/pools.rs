@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use chimera_ops::limits::PAGE_MAX;
-use chimera_ops::{Consistency, Operation, Outcome, PoolCounts, ReadPool, Request, Search, Tally, Units};
+use chimera_ops::{Capacity, Consistency, Operation, Outcome, PoolCounts, ReadPool, Request, Search, Tally, Units};
 use futures_util::future::try_join_all;
 
 use super::catalog;
@@ -59,6 +59,12 @@ pub async fn pool(PoolArgs { pool, ledger, partition, accept, target }: PoolArgs
     }
     if let Some(rules) = reads.iter().find_map(|read| read.rules.clone()).filter(|_| !target.json) {
         println!("Rules: {}", serde_json::to_string(&rules)?);
+    }
+    if let Some(Capacity { units, version, owed }) =
+        reads.iter().find_map(|read| read.capacity).filter(|_| !target.json)
+    {
+        let owed = if owed > 0 { format!(". Nothing is sold until {owed} more have come free") } else { String::new() };
+        println!("Count: {units}, of version {version}{owed}");
     }
     let mut tallies = reads.iter().flat_map(|read| [&read.free, &read.booked, &read.pending, &read.closed]);
     if !reads.is_empty() && tallies.all(|tally| units_in(tally).is_empty()) {

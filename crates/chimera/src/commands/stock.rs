@@ -8,6 +8,7 @@
 //! Rules go before the stock, so that no unit is on sale without them. A row that fails must not change them, so the rows
 //! of a pool that exists are judged before its rules are sent.
 
+mod counts;
 mod finding;
 mod rules;
 
@@ -33,8 +34,8 @@ const FAILURES_SHOWN_MAX: usize = 100;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Loads CSV with the columns ledger, pool, units and partition, and optionally one for each rule of a pool. It
-    /// checks the whole file first, and is safe to run again
+    /// Loads CSV with the columns ledger, pool, units and partition, or ledger, pool, capacity and version, and optionally
+    /// one for each rule of a pool. It checks the whole file first, and is safe to run again
     Import {
         file: PathBuf,
         /// Only checks the file
@@ -69,11 +70,18 @@ pub struct Summary {
     already_loaded: usize,
     /// How many pools had other rules than the file's, and have those now.
     rules_changed: usize,
+    /// The rows that weren't restocked, since their pools' counts leave no room for them.
+    #[serde(skip_serializing_if = "is_zero")]
+    beyond_counts: usize,
     /// By row.
     failed: BTreeMap<usize, String>,
     /// Some of those are not merely pending.
     #[serde(skip)]
     hopeless: bool,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 pub async fn run(Command::Import { file, dry_run, restock, set_rules, columns, target }: Command) -> Result<()> {
@@ -95,12 +103,19 @@ pub async fn run(Command::Import { file, dry_run, restock, set_rules, columns, t
     if summary.rules_changed > 0 && !target.json {
         println!("The file's rules have replaced those of {}.", counted(summary.rules_changed, "pool"));
     }
+    if summary.beyond_counts > 0 && !target.json {
+        let rows = counted(summary.beyond_counts, "row");
+        println!(
+            "Left out, since a pool with a count takes no units beyond that: {rows}. Send those pools' counts again."
+        );
+    }
     summary.ensure_complete()
 }
 
 impl Summary {
     fn of(rows: &[StockRow]) -> Summary {
-        Summary { rows: rows.len(), units: rows.iter().map(|row| row.units.len()).sum(), ..Summary::default() }
+        let units = |row: &StockRow| row.units.len() + row.count.and_then(|count| count.units).unwrap_or(0) as usize;
+        Summary { rows: rows.len(), units: rows.iter().map(units).sum(), ..Summary::default() }
     }
 
     pub fn ensure_complete(&self) -> Result<()> {
@@ -122,13 +137,24 @@ impl Summary {
 /// `rows` are sorted as [`parse_inventory`] leaves them. With `sets_rules`, a pool gets their rules even if it gets no stock.
 pub async fn load(connection: &Connection, rows: &[StockRow], withdrawn: Withdrawn, sets_rules: bool) -> Summary {
     let bar = progress::bar("Stocking rows", rows.len());
-    let mut import = Import { connection, summary: Summary::of(rows), bar, sets_rules, shared: BTreeSet::new() };
+    let restocks = withdrawn == Withdrawn::Restock;
+    let mut import =
+        Import { connection, summary: Summary::of(rows), bar, sets_rules, restocks, shared: BTreeSet::new() };
     for rows in rows.chunk_by(|a, b| a.ledger == b.ledger) {
+        let (ledger, (counts, rows)): (_, (Rows, Rows)) =
+            (rows[0].ledger, rows.iter().partition(|row| row.count.is_some()));
+        if !counts.is_empty()
+            && let Err(error) = import.load_counts(ledger, counts.clone(), withdrawn).await
+        {
+            import.fail(&counts, &error);
+        }
         let already_loaded = import.summary.already_loaded;
-        if let Err(error) = import.load_ledger(rows[0].ledger, rows, withdrawn).await {
+        if !rows.is_empty()
+            && let Err(error) = import.load_ledger(ledger, &rows, withdrawn).await
+        {
             // A row whose units are there may lack its rules.
             import.summary.already_loaded = already_loaded;
-            import.fail(&Vec::from_iter(rows), &error);
+            import.fail(&rows, &error);
         }
     }
     import.summary
@@ -157,24 +183,24 @@ struct Import<'a> {
     summary: Summary,
     bar: Progress,
     sets_rules: bool,
+    restocks: bool,
     /// The pools that reads have shown to be shared.
     shared: BTreeSet<String>,
 }
 
 impl Import<'_> {
     /// An error comes before anything is stocked.
-    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[StockRow], withdrawn: Withdrawn) -> Result<()> {
+    async fn load_ledger(&mut self, ledger: LedgerId, rows: &[&StockRow], withdrawn: Withdrawn) -> Result<()> {
         let (connection, pools) = (self.connection, BTreeSet::from_iter(rows.iter().map(|row| &*row.pool)));
         let name = &connection.network.ledger(ledger).name;
-        let not_on_sale = catalog::unlisted(connection, name, pools.clone(), false).await?;
-        let retired = &not_on_sale - &catalog::unlisted(connection, name, not_on_sale.clone(), true).await?;
+        let [not_on_sale, retired] = catalog::off_sale(connection, name, pools.clone()).await?;
         let existing = &pools - &not_on_sale;
         let past = match withdrawn {
             Withdrawn::Restock => Withdrawals::default(),
             _ => Withdrawals::read(connection, ledger, &pools, &existing).await?,
         };
 
-        let (retired, rows): (Rows, Rows) = rows.iter().partition(|row| retired.contains(&*row.pool));
+        let (retired, rows): (Rows, Rows) = rows.iter().copied().partition(|row| retired.contains(&*row.pool));
         self.settle_retired(&retired, withdrawn);
         let rows = self.fail_lookalikes(name, rows, &existing).await?;
 
@@ -255,7 +281,7 @@ impl Import<'_> {
     /// Returns the rows that the ledger has in part.
     async fn stock_all<'r>(&mut self, ledger: LedgerId, rows: &[&'r StockRow], withdrawn: Withdrawn) -> Lacking<'r> {
         let Sorted { mut mixed, mut repeated, mut retired } = self.stock(ledger, chunks(rows), "").await;
-        let (restocks, mut partial) = (withdrawn == Withdrawn::Restock, Lacking::new());
+        let (restocks, mut partial) = (self.restocks, Lacking::new());
         if restocks {
             mixed.append(&mut repeated);
         }
@@ -338,11 +364,14 @@ impl Import<'_> {
         if parts.is_empty() {
             return;
         }
-        let Summary { mut failed, hopeless, .. } =
+        let Summary { mut failed, hopeless, beyond_counts, .. } =
             Box::pin(load(self.connection, &parts, Withdrawn::Restock, false)).await;
         // A row counts once, however many parts it took.
-        self.succeed(parts.chunk_by(|a, b| a.number == b.number).count() - failed.len(), true);
-        self.bar.inc(failed.len() as u64);
+        let rest = parts.chunk_by(|a, b| a.number == b.number).count() - failed.len();
+        let beyond_counts = beyond_counts.min(rest);
+        self.succeed(rest - beyond_counts, true);
+        self.bar.inc((failed.len() + beyond_counts) as u64);
+        self.summary.beyond_counts += beyond_counts;
         self.summary.failed.append(&mut failed);
         self.summary.hopeless |= hopeless;
     }
@@ -366,7 +395,16 @@ impl Import<'_> {
                 Ok(Outcome { reason: Some(Reason::AlreadyStocked | Reason::Retired), .. }) => {
                     sorted.mixed.extend(chunk)
                 }
+                Ok(Outcome { reason: Some(Reason::HasCapacity), .. }) if chunk.len() > 1 => sorted.mixed.extend(chunk),
                 Ok(outcome) if is_repeat(&outcome) && salt.is_empty() => refused_before.push(chunk.clone()),
+                Ok(Outcome { reason: Some(Reason::HasCapacity), .. }) if self.restocks => {
+                    self.summary.beyond_counts += 1;
+                    self.bar.inc(1);
+                }
+                Ok(Outcome { reason: Some(Reason::HasCapacity), .. }) => self.fail(
+                    chunk,
+                    &anyhow!("the pool has a count, which leaves no room for these units; send a higher one"),
+                ),
                 Ok(outcome) => self.fail(chunk, &failure(&outcome)),
                 Err(error) => self.fail(chunk, &error),
             }

@@ -6,12 +6,15 @@ use chimera_ops::{Lot, NamedRules, Run, Units, nfc};
 use chimera_types::{LedgerId, Network, PartitionId};
 
 use super::Source;
+use super::counts::{CAPACITY, Count, CountColumns, VERSION};
 use super::looks::{look, lookalike_problem};
 use super::quotes::CURLY_OPENERS;
 use super::reader::Problems;
 use super::rules::{RuleCells, RuleColumns};
 
 const COLUMNS: [&str; 4] = ["ledger", "pool", "units", "partition"];
+/// Those of a file that has only counts.
+const COUNT_COLUMNS: [&str; 3] = ["ledger", "pool", CAPACITY];
 /// Where this column says `json`, the pool's cell is a JSON string.
 const ENCODING: &str = "pool_encoding";
 /// Where this column names a [`Step`], the other passes over the row.
@@ -48,6 +51,8 @@ pub struct StockRow<L = LedgerId, P = PartitionId> {
     pub is_exact: bool,
     pub units: Units,
     pub partition: P,
+    /// Such a row is its pool's only one. It has no units, and its partition is the base chain.
+    pub count: Option<Count>,
     /// A pool's first row has what all of its rows say of its rules, if they say anything.
     rules: Option<Box<RuleCells>>,
     only_for: Option<Step>,
@@ -91,7 +96,13 @@ pub fn read_listed_stock(source: &Source) -> Result<chimera_check::Inventory> {
         Ok((ledger, members.join("+")))
     })?;
     let mut inventory = chimera_check::Inventory::default();
-    rows.iter().for_each(|row| inventory.add(&row.ledger, &row.pool, &row.partition, row.units.iter()));
+    for StockRow { ledger, pool, units, partition, count, .. } in &rows {
+        match *count {
+            None => inventory.add(ledger, pool, partition, units.iter()),
+            Some(Count { units: Some(units), version }) => inventory.add_capacity(ledger, pool, units, version),
+            Some(_) => {}
+        }
+    }
     for (row, rules) in rows.iter().filter_map(|row| Some((row, row.rules()?))) {
         inventory.add_rules(&row.ledger, &row.pool, serde_json::to_value(rules.values)?)?;
     }
@@ -104,13 +115,28 @@ fn parse_rows<L: Ord, P>(
     source: &Source,
     place: impl Fn(&str, &str) -> Result<(L, P)>,
 ) -> Result<Vec<StockRow<L, P>>> {
-    let table = source.table(&COLUMNS)?;
-    let rules = RuleColumns::of(&table, &[&COLUMNS[..], &[ENCODING, ONLY, CLOSED_BY, NOTE]].concat())
-        .context(source.name.clone())?;
-    let (columns, encoding, only) = (table.required(COLUMNS), table.column(ENCODING), table.column(ONLY));
+    let table = source.table_of_any(&[&COLUMNS, &COUNT_COLUMNS])?;
+    let rules =
+        RuleColumns::of(&table, &[&COLUMNS[..], &[CAPACITY, VERSION, ENCODING, ONLY, CLOSED_BY, NOTE]].concat())
+            .context(source.name.clone())?;
+    let counts = CountColumns::of(&table).context(source.name.clone())?;
+    let (columns, encoding, only) =
+        (COLUMNS.map(|name| table.column(name)), table.column(ENCODING), table.column(ONLY));
+    let has_only_counts = columns.contains(&None);
     let closed_by = table.column(CLOSED_BY);
     let (mut rows, mut problems) = table.parse(|row| {
-        let [ledger, pool, units, partition] = columns.map(|column| row.cell(column));
+        let [ledger, pool, units, partition] = columns.map(|column| column.map_or("", |column| row.cell(column)));
+        let (count, mut rules) = (counts.parse(row)?, rules.parse(row)?);
+        ensure!(count.is_some() || !has_only_counts, "the {CAPACITY} is missing; write 0 if nothing may be booked");
+        ensure!(count.is_none() || units.is_empty(), "a row has units or a {CAPACITY}, and not both");
+        ensure!(
+            count.is_none() || partition.is_empty() || partition.eq_ignore_ascii_case(ledger),
+            "a {CAPACITY} is for all partitions together, so leave the partition empty"
+        );
+        if count.is_some_and(|count| count.units.is_some()) {
+            rules.get_or_insert_default().share()?;
+        }
+        let partition = if count.is_some() { ledger } else { partition };
         let encoding = encoding.map_or("", |column| row.cell(column));
         let pool: String = match encoding {
             "" => pool.into(),
@@ -134,9 +160,10 @@ fn parse_rows<L: Ord, P>(
             ledger,
             pool,
             is_exact: !encoding.is_empty(),
-            units: parse_units(units)?,
+            units: if count.is_some() { Units::default() } else { parse_units(units)? },
             partition,
-            rules: rules.parse(row)?,
+            count,
+            rules,
             only_for,
             is_closed_by_recovery: closed_by == RECOVERY,
         })
@@ -144,6 +171,14 @@ fn parse_rows<L: Ord, P>(
     rows.retain(|row| row.only_for.is_none_or(|only| only == step));
     rows.sort_unstable_by(|a, b| (&a.ledger, &a.pool, a.number).cmp(&(&b.ledger, &b.pool, b.number)));
     for pool in rows.chunk_by_mut(|a, b| (&a.ledger, &a.pool) == (&b.ledger, &b.pool)).filter(|pool| pool.len() > 1) {
+        if pool.iter().any(|row| row.count.is_some()) {
+            let problem = format!(
+                "{:?} is also in row {}, and a pool with a {CAPACITY} has one row",
+                pool[0].pool, pool[0].number
+            );
+            pool[1..].iter().for_each(|row| problems.note(row.number, &problem));
+            continue;
+        }
         note_overlaps(pool, &mut problems);
         gather_rules(pool, &mut problems);
     }

@@ -51,17 +51,26 @@ impl Source {
         Ok(Source { name: path.display().to_string(), text: crate::files::read_text(path)?, ignored: Vec::new() })
     }
 
-    /// Finds the header, which is the first row that has all of these columns.
-    pub(super) fn table(&self, required: &[&str]) -> Result<Table<'_>> {
+    /// The first row that has all of these columns, and those after it.
+    fn header(&self, required: &[&str]) -> Option<(Row, Rows<'_>)> {
         let candidate = |delimiter| {
             let mut rows = Rows::new(&self.text, delimiter);
             let has = |row: &Row, name: &str| row.cells().any(|cell| cell.eq_ignore_ascii_case(name));
             let header = rows.by_ref().take(ROWS_ABOVE_HEADER_MAX).find(|row| required.iter().all(|n| has(row, n)))?;
             Some((header, rows))
         };
-        let found = DELIMITERS.into_iter().filter_map(candidate).min_by_key(|(header, _)| header.number);
-        let Some((header, rows)) = found else {
-            bail!("{}: no header row with the columns {}", self.name, required.join(", "));
+        DELIMITERS.into_iter().filter_map(candidate).min_by_key(|(header, _)| header.number)
+    }
+
+    pub(super) fn table(&self, required: &[&str]) -> Result<Table<'_>> {
+        self.table_of_any(&[required])
+    }
+
+    /// The first of these forms for which it has a header.
+    pub(super) fn table_of_any(&self, forms: &[&[&str]]) -> Result<Table<'_>> {
+        let Some((required, (header, rows))) = forms.iter().find_map(|&form| Some((form, self.header(form)?))) else {
+            let forms = Vec::from_iter(forms.iter().map(|form| form.join(", ")));
+            bail!("{}: no header row with the columns {}", self.name, forms.join(", or with "));
         };
         let cells_min = required.len().max(2);
         let check = rows.check_quotes(&header, cells_min);

@@ -71,6 +71,13 @@ impl RuleColumns {
 }
 
 impl RuleCells {
+    /// For a pool with a count, which is always shared.
+    pub fn share(&mut self) -> Result<()> {
+        ensure!(self.values[0] != Some(0), "a pool with a capacity must be shared");
+        (self.values[0], self.has_column[0]) = (Some(1), true);
+        Ok(())
+    }
+
     /// Takes in what another row says of the same pool.
     pub fn merge(&mut self, other: &RuleCells) -> Result<()> {
         self.has_column = other.has_column;

@@ -296,3 +296,50 @@ fn two_names_that_look_the_same_are_an_error_unless_one_is_a_json_string() {
         assert_eq!(with(other, "").unwrap().len(), 2);
     }
 }
+
+fn counts(text: &str) -> Result<Vec<Option<Count>>, String> {
+    let rows = parse_inventory(&Source::new("counts", text), &NETWORK).map_err(|error| format!("{error:#}"))?;
+    Ok(rows.iter().map(|row| row.count).collect())
+}
+
+#[test]
+fn counts_are_read_as_spreadsheets_save_them_alone_or_beside_units() {
+    let right = [Some(18), Some(0), None].map(|units| Some(Count { units, version: 20270714083000 }));
+    for text in [
+        "ledger,pool,capacity,version\nhotel,a,18,#\nhotel,b,0,#\nhotel,c,lift,#",
+        "Counts;;;\r\nVersion;Capacity;Pool;Ledger\r\n#,00;18,00;a;Hotel\r\n;;;\r\n#;0,0;b;hotel\r\n#; LIFT ;c;hotel\r\n",
+        "ledger,pool,units,partition,capacity,version\nhotel,a,,,18.0,#\nhotel,b,,hotel,0,#\nhotel,c,,,lift,#",
+    ] {
+        assert_eq!(counts(&text.replace('#', "20270714083000")), Ok(right.into()));
+    }
+    let mixed = "ledger,pool,units,partition,capacity,version\nhotel,a,0-9,hotel,,7\nhotel,b,,,3,7";
+    assert_eq!(counts(mixed), Ok(vec![None, Some(Count { units: Some(3), version: 7 })]));
+    let own = Source::new("counts", "ledger,pool,units,partition,capacity\nhotel,a,0-9,hotel,2 adults");
+    assert_eq!(parse_inventory(&own.ignoring(&["capacity".into()]), &NETWORK).unwrap()[0].count, None);
+}
+
+#[test]
+fn a_count_that_could_be_misread_is_an_error_that_names_its_cause() {
+    let short = |row| format!("ledger,pool,capacity,version,shared\nhotel,z,1,1,\nhotel,{row}");
+    let long = |row| format!("ledger,pool,units,partition,capacity,version\nhotel,z,0-9,hotel,,\nhotel,{row}");
+    for (text, cause) in [
+        (short("a,,1"), "row 3: the capacity is missing"),
+        (short("a,-1,1"), "row 3: capacity is \"-1\""),
+        (short("a,1.200,1"), "row 3: capacity is \"1.200\""),
+        (short("a,2.5,1"), "row 3: capacity is \"2.5\""),
+        (short("a,65537,1"), "row 3: capacity is \"65537\""),
+        (short("a,1,"), "row 3: the version is missing"),
+        (short("a,1,2.02707E+13"), "row 3: version is \"2.02707E+13\""),
+        (short("a,1,9007199254740992"), "row 3: version is"),
+        (short("a,1,1,false"), "row 3: a pool with a capacity must be shared"),
+        (short("z,2,2"), "row 3: \"z\" is also in row 2"),
+        (long("z,,,2,2"), "row 3: \"z\" is also in row 2"),
+        (long("a,0-9,,2,2"), "row 3: a row has units or a capacity"),
+        (long("a,,hotel+rail,2,2"), "row 3: a capacity is for all partitions together"),
+        ("ledger,pool,capacity\nhotel,a,1".into(), "needs a column version"),
+        ("ledger,pool,count,version\nhotel,a,1,1".into(), "or with ledger, pool, capacity"),
+    ] {
+        let error = counts(&text).unwrap_err();
+        assert!(error.contains(cause), "{text}: {error}");
+    }
+}

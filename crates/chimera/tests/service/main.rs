@@ -6,6 +6,7 @@ mod amending;
 mod charters;
 #[path = "../common/mod.rs"]
 mod common;
+mod counting;
 mod deploy;
 mod false_additions;
 mod first_start;

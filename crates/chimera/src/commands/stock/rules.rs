@@ -20,6 +20,10 @@ use crate::tables::StockRow;
 /// By pool: the row with the file's rules, and the other rules that the pool has now.
 pub(super) type Differing<'r> = BTreeMap<&'r str, (&'r StockRow, PoolRules)>;
 
+pub(super) fn rules_of(pool: &PoolCounts) -> PoolRules {
+    PoolRules { shared: pool.shared, ..pool.rules.clone().unwrap_or_default() }
+}
+
 impl Import<'_> {
     /// The `existing` pools whose rules these rows would change.
     pub(super) async fn find_differing<'r>(
@@ -31,7 +35,7 @@ impl Import<'_> {
         let ruled =
             || rows.iter().filter(|row| existing.contains(&*row.pool)).filter_map(|&row| Some((row, row.rules()?)));
         let pools = Vec::from_iter(ruled().map(|(row, _)| row.pool.clone()));
-        let in_force = |of: PoolCounts| (of.pool, PoolRules { shared: of.shared, ..of.rules.unwrap_or_default() });
+        let in_force = |of: PoolCounts| (of.pool.clone(), rules_of(&of));
         let mut now = BTreeMap::from_iter(
             manifest::count(self.connection, ledger, ledger, &pools).await?.into_iter().map(in_force),
         );
