@@ -126,3 +126,20 @@ with Client(genesis, gateways, localnet["token"], charters=charters) as client:
     changes = client.send({"op": "feed", "partition": partition, "cursor": cursor})["changes"]
     reconcile(closing, changes, opening, own_feed=True)
     print("reconciled:", closing["statement"])
+
+# The hotel also sells its suites elsewhere, so it sends a count of them. One that comes late changes nothing.
+with operator_of("hotel") as hotel, Client(genesis, gateways, localnet["token"], charters=charters) as client:
+    suites = [f"Graz/Suite/{key}"]
+    rules = {"shared": True}
+    hotel.send(
+        {"op": "set_rules", "key": f"share-{key}", "ledger": "hotel", "pools": suites, "rules": rules, "create": True}
+    )
+    hotel.send({"op": "set_capacity", "key": f"8-{key}", "ledger": "hotel", "pools": suites, "units": 1, "version": 8})
+    late = hotel.send(
+        {"op": "set_capacity", "key": f"7-{key}", "ledger": "hotel", "pools": suites, "units": 5, "version": 7}
+    )
+    two = client.send({"op": "book", "key": f"two-{key}", "legs": [{"ledger": "hotel", "pools": suites, "count": 2}]})
+    if (late.get("reason"), two.get("reason")) != ("stale_version", "sold_out"):
+        sys.exit(f"the count doesn't bind: {late} {two}")
+    suite = client.send({"op": "read_pool", "partition": "hotel", "ledger": "hotel", "pool": suites[0]})
+    print("suites:", suite["capacity"]["units"])

@@ -111,3 +111,15 @@ const closing = await client.send({ op: "statement", key: `closing-${key}`, part
 const page = await client.send({ op: "feed", partition, cursor: start.next });
 if (page.status !== "ok") throw new Error(`no feed: ${JSON.stringify(page)}`);
 reconcile(closing, page.changes ?? [], opening, { ownFeed: true });
+
+// The hotel also sells its suites elsewhere, so it sends a count of them. One that comes late changes nothing.
+const pool = `Graz/Suite/${key}`;
+const suites = { ledger: "hotel", pools: [pool] };
+await hotel.send({ op: "set_rules", key: `share-${key}`, ...suites, rules: { shared: true }, create: true });
+await hotel.send({ op: "set_capacity", key: `8-${key}`, ...suites, units: 1, version: 8 });
+const late = await hotel.send({ op: "set_capacity", key: `7-${key}`, ...suites, units: 5, version: 7 });
+const two = await client.send({ op: "book", key: `two-${key}`, legs: [{ ...suites, count: 2 }] });
+if (late.status !== "refused" || two.status !== "refused") throw new Error("the count doesn't bind");
+const suite = await client.send({ op: "read_pool", partition: "hotel", ledger: "hotel", pool });
+if (suite.status !== "ok" || !suite.capacity) throw new Error(`no count: ${JSON.stringify(suite)}`);
+console.log("suites:", suite.capacity.units);

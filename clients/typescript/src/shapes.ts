@@ -54,6 +54,7 @@ export type OpKind =
   | "attest"
   | "extend"
   | "statement"
+  | "set_capacity"
   | "pull"
   | "operator_pull"
   | "intent"
@@ -303,7 +304,10 @@ export type Reason =
   | "offer_keys"
   | "offer_expired"
   | "stop_sell"
-  | "change_expired";
+  | "change_expired"
+  | "not_shared"
+  | "stale_version"
+  | "has_capacity";
 /**
  * Either `pools` with `count` or `units`, or `any_of`, or `keep`.
  *
@@ -451,7 +455,7 @@ export type CheckOption =
  */
 export type Consistency = "latest" | "local";
 /**
- * What a cancellation, a confirmation, an extension or a step of a change of suppliers did.
+ * What a cancellation, a confirmation, an extension, a step of a change of suppliers or a count did.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "Effect".
@@ -470,7 +474,8 @@ export type Effect =
   | "unchanged"
   | "intended"
   | "changed"
-  | "abandoned";
+  | "abandoned"
+  | "superseded";
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
  * via the `definition` "ErrorCode".
@@ -611,6 +616,7 @@ export type OperatorWrite =
   | AllowPartners
   | LeavePartner
   | Statement
+  | SetCapacity
   | AmendLeg;
 /**
  * Adds `units` to `pool`, or to each of `pools`. If the ledger already has any of them, all are refused.
@@ -780,6 +786,38 @@ export type Revoke =
        */
       reason: string;
       units?: UnitList;
+    };
+/**
+ * Gives each of these shared pools a count, and stocks or withdraws units to match it.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "SetCapacity".
+ */
+export type SetCapacity =
+  | {
+      ledger: string;
+      lift?: false;
+      op: "set_capacity";
+      pools: string[];
+      /**
+       * The most that may be booked in all partitions together, with those that are booked already.
+       */
+      units: number;
+      /**
+       * A pool that has had a higher one keeps its count.
+       */
+      version: number;
+    }
+  | {
+      ledger: string;
+      lift: true;
+      op: "set_capacity";
+      pools: string[];
+      units?: never;
+      /**
+       * A pool that has had a higher one keeps its count.
+       */
+      version: number;
     };
 /**
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -1280,6 +1318,23 @@ export interface Cancel {
   partition: string;
 }
 /**
+ * A pool's count, from `set_capacity`.
+ *
+ * This interface was referenced by `Amount`'s JSON-Schema
+ * via the `definition` "Capacity".
+ */
+export interface Capacity {
+  /**
+   * How many more the pool still has. None is sold until these have come free and are withdrawn.
+   */
+  owed: number;
+  /**
+   * The most that may be booked in all partitions together.
+   */
+  units: number;
+  version: number;
+}
+/**
  * One item of a feed: a booking entered `state`, and took, kept or released `holds`.
  *
  * This interface was referenced by `Amount`'s JSON-Schema
@@ -1447,6 +1502,7 @@ export interface Feed {
  */
 export interface FinalOutcome {
   assurance?: Assurance;
+  capacity?: Capacity;
   certificate: Certificate;
   effect?: Effect;
   /**
@@ -1803,6 +1859,7 @@ export interface ReadOutcome {
   booked?: Tally;
   booking?: Booking;
   bookings?: Listed[];
+  capacity?: Capacity;
   changes?: Change[];
   closed?: Tally;
   free?: Tally;
@@ -1852,6 +1909,7 @@ export interface ReadOutcome {
  */
 export interface PoolCounts {
   booked: number;
+  capacity?: Capacity;
   /**
    * Not booked, and not for sale. That is all of them while the pool's rules allow no sale.
    */

@@ -17,6 +17,10 @@ export const operations: shapes.Operation[] = [
   { op: "book", key: "k", legs: [{ ledger: "hotel" }] },
   // @ts-expect-error A revocation names a booking or pools.
   { op: "revoke", key: "k", ledger: "hotel", reason: "flood" },
+  { op: "set_capacity", key: "k", ledger: "hotel", pools: ["room"], units: 18, version: 4812 },
+  { op: "set_capacity", key: "k", ledger: "hotel", pools: ["room"], lift: true, version: 4813 },
+  // @ts-expect-error A count needs its version.
+  { op: "set_capacity", key: "k", ledger: "hotel", pools: ["room"], units: 18 },
 ];
 
 export function heightOf(outcome: shapes.Outcome): number {

@@ -5,8 +5,8 @@
 use anyhow::{Context, ensure};
 use chimera_client::{Client, Config};
 use chimera_ops::{
-    Amend, AmendLeg, Book, Consistency, Destination, DrawStatement, ExtendHold, Feed, Leg, Operation, ReadBooking,
-    Reckoning, Request, Status, Stock,
+    Amend, AmendLeg, Book, Consistency, Destination, DrawStatement, ExtendHold, Feed, Leg, Operation, PoolRules,
+    ReadBooking, Reckoning, Request, SetCapacity, SetRules, Status, Stock,
 };
 use chimera_types::Network;
 
@@ -114,5 +114,25 @@ async fn main() -> anyhow::Result<()> {
     let closing = client.send(statement("closing")).await?;
     let mut reckoning = Reckoning::new(&closing, Some(&opening))?.of_own_feed(true);
     client.send(feed(cursor)).await?.changes.iter().flatten().for_each(|change| reckoning.add(change));
-    Ok(reckoning.finish()?)
+    reckoning.finish()?;
+
+    // The hotel also sells its suites elsewhere, so it sends a count of them. One that comes late changes nothing.
+    let (hotel, ledger, pools) = (operator_of("hotel")?, String::from("hotel"), vec![format!("Graz/Suite/{key}")]);
+    let rules = PoolRules { shared: true, ..PoolRules::default() }.into();
+    let share = SetRules {
+        key: format!("share-{key}"),
+        ledger: ledger.clone(),
+        pools: pools.clone(),
+        rules,
+        merge: false,
+        create: true,
+    };
+    hotel.send(Operation::SetRules(share)).await?;
+    for (units, version, status) in [(1, 8, Status::Committed), (5, 7, Status::Refused)] {
+        let (key, ledger, pools) = (format!("{version}-{key}"), ledger.clone(), pools.clone());
+        let count = SetCapacity { key, ledger, pools, units: Some(units), lift: false, version };
+        let counted = hotel.send(Operation::SetCapacity(count)).await?;
+        ensure!(counted.status == status, "not counted by its version: {counted:?}");
+    }
+    Ok(())
 }

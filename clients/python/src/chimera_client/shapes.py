@@ -109,6 +109,20 @@ BookingState: TypeAlias = Literal[
 ]
 
 
+class Capacity(TypedDict):
+    """
+    A pool's count, from `set_capacity`.
+    """
+
+    owed: int
+    """How many more the pool still has. None is sold until these have come free and are withdrawn."""
+
+    units: int
+    """The most that may be booked in all partitions together."""
+
+    version: int
+
+
 class CheckOption(TypedDict):
     """
     Any `count` units, or the listed `units`, of every one of `pools`.
@@ -139,6 +153,7 @@ Effect: TypeAlias = Literal[
     "intended",
     "changed",
     "abandoned",
+    "superseded",
 ]
 
 
@@ -326,6 +341,7 @@ OpKind: TypeAlias = Literal[
     "attest",
     "extend",
     "statement",
+    "set_capacity",
     "pull",
     "operator_pull",
     "intent",
@@ -412,6 +428,9 @@ Reason: TypeAlias = Literal[
     "offer_expired",
     "stop_sell",
     "change_expired",
+    "not_shared",
+    "stale_version",
+    "has_capacity",
 ]
 
 
@@ -461,6 +480,29 @@ class Sent(TypedDict):
 
     count: int
     to: int | str
+
+
+class SetCapacity(TypedDict):
+    """
+    Gives each of these shared pools a count, and stocks or withdraws units to match it.
+    """
+
+    assurance: NotRequired[Assurance]
+    key: str
+    ledger: str
+    lift: NotRequired[bool]
+    """In place of `units`: ends the count, and leaves the units as they are."""
+
+    op: Literal["set_capacity"]
+    pools: list[str]
+    units: NotRequired[int]
+    """The most that may be booked in all partitions together, with those that are booked already."""
+
+    version: int
+    """A pool that has had a higher one keeps its count."""
+
+    wait_ms: NotRequired[int]
+    """How long to wait for the answer, before it is `pending` or `behind`."""
 
 
 class SetRules(TypedDict):
@@ -816,6 +858,7 @@ class PoolCounts(TypedDict):
     """
 
     booked: int
+    capacity: NotRequired[Capacity]
     closed: NotRequired[int]
     """Not booked, and not for sale. That is all of them while the pool's rules allow no sale."""
 
@@ -1056,6 +1099,7 @@ class Outcome(TypedDict):
     booked: NotRequired[Tally]
     booking: NotRequired[Booking]
     bookings: NotRequired[list[Listed]]
+    capacity: NotRequired[Capacity]
     certificate: NotRequired[Certificate]
     changes: NotRequired[list[Change]]
     closed: NotRequired[Tally]
@@ -1279,6 +1323,7 @@ Operation: TypeAlias = (
     | Attest
     | Extend
     | Statement
+    | SetCapacity
     | ReadPool
     | ReadBooking
     | ListBookings

@@ -106,6 +106,8 @@ fn operators(cases: &mut Cases) {
         json!({"op": "rotate_operator", "identities": [card.identity]}),
         json!({"op": "set_validators", "min_margin": 500, "require_overlap": false,
             "validators": [{"name": "v0", "weight": 0}, {"name": card.name, "weight": 4, "card": card}]}),
+        json!({"op": "set_capacity", "pools": ["a", "b"], "units": 65_536, "version": (1_u64 << 53) - 1}),
+        json!({"op": "set_capacity", "pools": ["a"], "lift": true, "version": 0}),
     ];
     for (nth, mut op) in bodies.into_iter().enumerate() {
         (op["key"], op["ledger"]) = ("k".into(), "hotel".into());
@@ -119,10 +121,17 @@ fn operators(cases: &mut Cases) {
             }
             Operation::Move(_) | Operation::Withdraw(_) => record = record.holding(0, HOTEL, "a", "2-3,9"),
             Operation::SetValidators(_) => business.epoch = Some(1),
+            Operation::SetCapacity(SetCapacity { lift: false, .. }) => record.verdict.effect = Some(Effect::Superseded),
             _ => {}
         }
         let name = format!("operator {nth}: {}", op["op"].as_str().unwrap());
-        cases.certified(&name, &record)["op"] = op;
+        cases.certified(&name, &record)["op"] = op.clone();
+        if let Some(units) = op["units"].as_u64() {
+            for (field, value) in [("units", units - 1), ("version", 1)] {
+                let case = cases.certified(&format!("a count with other {field}"), &record);
+                (case["op"][field], case["expect"]) = (value.into(), "invalid".into());
+            }
+        }
     }
 }
 
