@@ -79,7 +79,7 @@ impl World {
             None => !books.pulled.contains(unit) && !self.rules.may_have_left(draft, ledger, &self.network),
         };
         let sure = here.clone().filter(|(unit, _)| is_at_hand(unit) && !self.rules.may_be_closed(draft, **unit));
-        let may_be_shared = [SHARED, RULED].contains(&POOLS[pool]) || here.count() == 0;
+        let may_be_shared = [SHARED, RULED].contains(&POOLS[pool]) || self.has_counts || here.count() == 0;
         (may_be_shared && Some(sure.count() as u32) < to.count)
             || (POOLS[pool] == RULED && self.rules.tightest_cap(ledger).is_some())
     }
@@ -122,7 +122,8 @@ impl World {
         self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.retain(|unit| unit.0 != ledger));
         self.books.take(key, &units, draft.partition, None)?;
         let grows = to.pools == [RULED] && units.len() > ruled_before;
-        self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.extend(units));
+        self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.extend(&units));
+        self.check_counts(key, &units, draft)?;
         self.sweeps.iter_mut().for_each(|sweep| sweep.let_go(booking, &self.books.bookings[booking]));
         if grows {
             self.check_cap(key, ledger, &author, draft)?;

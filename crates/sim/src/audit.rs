@@ -13,6 +13,7 @@ use crate::amending::owner_of;
 use crate::books::{Booking, Unit, units_of};
 use crate::chains::Known;
 use crate::clients::Order;
+use crate::counting::owes_units;
 use crate::workload::POOLS;
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -87,7 +88,7 @@ impl World {
                 let freed = self.books.lapsed_above(seat.partition, height, ledger, pool).without(&latest.booked);
                 let booked = booked.without(&freed);
                 let agrees = settled.booked == committed
-                    && settled.pending.is_empty()
+                    && if owes_units(&settled) { &settled.free } else { &settled.pending }.is_empty()
                     && latest.booked == booked.without(&latest.pending)
                     && latest.free.intersection(&booked).is_empty();
                 ensure!(

@@ -6,7 +6,7 @@ use chimera_inventory::{LAPSE_WAIT_MS, RETENTION_MS};
 use chimera_ops::wire::PoolDigest;
 use chimera_ops::{
     Amend, AmendLeg, Attest, Author, Book, Effect, ExtendHold, Leaf, Move, OnRevoke, Operation, Outcome, Reason,
-    Retire, Units, Withdraw,
+    Retire, SetCapacity, SetRules, Units, Withdraw,
 };
 use chimera_types::{Draft, Hash, Height, LedgerId, PartitionId};
 
@@ -275,6 +275,7 @@ impl World {
         let (versions, kept) = (self.rules.version_count(ledger), self.chains.blocks[&hash].kept_home.clone());
         let kept = kept.into_iter().map(|unit| (unit, self.books.places.insert(unit, draft.partition)));
         let moved = Vec::from_iter(kept.filter(|(unit, _)| !self.books.pulled.contains(unit)));
+        self.tallies.matches = self.chains.blocks[&hash].matches.clone();
         for (leaf, signer) in leaves.iter().zip(signers) {
             if owner_of(leaf).map_or(committed, |owner| owner == ledger) {
                 let kept = self.kept_by(leaf).unwrap_or_default();
@@ -335,6 +336,7 @@ impl World {
                 self.coverage.reach(Path::LegRevoked);
             }
         }
+        self.enter_matches(draft)?;
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
         }
@@ -396,7 +398,7 @@ impl World {
     }
 
     /// A key is kept until a week after both its outcome and the retirement of its pools. An amendment has the pools
-    /// of the booking that it found, if it found one. A change of rules is kept for ever, or anybody could send it again.
+    /// of the booking that it found, if it found one. A change of accounts or keys is kept for ever, or anybody could send it again.
     pub fn may_be_pruned(&self, key: &str, now_ms: u64) -> bool {
         let old = |since: u64| since + RETENTION_MS <= now_ms;
         let Some((_, leaves)) = self.books.keys.get(key).filter(|(since, _)| old(*since)) else { return false };
@@ -414,7 +416,9 @@ impl World {
             Some(
                 Operation::Move(Move { ledger, pools, all: false, .. })
                 | Operation::Withdraw(Withdraw { ledger, pools, .. })
-                | Operation::Retire(Retire { ledger, pools, .. }),
+                | Operation::Retire(Retire { ledger, pools, .. })
+                | Operation::SetRules(SetRules { ledger, pools, .. })
+                | Operation::SetCapacity(SetCapacity { ledger, pools, .. }),
             ) => past(ledger, pools),
             Some(
                 Operation::Cancel(Amend { booking, .. })
@@ -502,6 +506,9 @@ impl World {
         let order = self.clients.orders.get(key).ok_or_else(|| format!("nobody sent {key}"))?;
         let (operation, step, is_stand_in) = (order.operation.clone(), order.step.clone(), order.is_stand_in());
         step.iter().try_for_each(|step| self.enter_step(step, leaf, &units, draft))?;
+        if let Operation::SetRules(set) = &operation {
+            self.check_sharing(ledger, set, leaf)?;
+        }
         let path = match operation {
             _ if is_stand_in => None,
             Operation::Book(book) => self.enter_booking(&book, leaf, units, draft)?,
@@ -511,6 +518,7 @@ impl World {
             Operation::Amend(amend) => self.enter_amendment(&amend, leaf, units, draft)?,
             Operation::Statement(draw) => self.enter_statement(&draw, leaf, draft)?,
             Operation::Attest(attest) => self.check_attestation(&attest, leaf, units, draft)?,
+            Operation::SetCapacity(set) => self.enter_count(&set, leaf, (ledger, draft))?,
             _ if leaf.verdict.reason.is_some() => None,
             Operation::Move(moved) => {
                 let resold = self.books.take_out(key, &units, draft.partition)?;
@@ -521,7 +529,7 @@ impl World {
                         && (!moved.all_or_none || Some(lot.len() as u32) == moved.count)
                 };
                 ensure!(lots.iter().all(fits), "{key} took {units:?}, against its conditions");
-                if units.iter().any(|unit| POOLS[unit.1] == RULED) {
+                if units.iter().any(|unit| POOLS[unit.1] == RULED || self.has_counts) {
                     self.rules.note_shipment(ledger, draft, named(&moved.to));
                 }
                 self.books.places.extend(units.into_iter().map(|unit| (unit, named(&moved.to))));
@@ -531,6 +539,7 @@ impl World {
             Operation::Withdraw(_) => {
                 self.books.take_out(key, &units, draft.partition)?;
                 self.books.places.retain(|unit, _| !units.contains(unit));
+                self.tallies.short.extend(units.iter().map(|unit| (unit.0, unit.1)));
                 Some(Path::Withdrawn)
             }
             Operation::Revoke(revoke) if revoke.booking.is_none() => {
@@ -615,7 +624,8 @@ impl World {
             (_, None) => Path::Replaced,
             _ => Path::ReplacementHeld,
         };
-        let author = leaf.author.clone();
+        let (author, sold) =
+            (leaf.author.clone(), Vec::from_iter(units.iter().copied().filter(|unit| !kept.contains(unit))));
         self.books.bookings.insert(
             key.clone(),
             Booking {
@@ -638,6 +648,7 @@ impl World {
             self.coverage.reach(Path::SoldOnOffer);
         }
         self.check_caps(book, &leaf.author, draft)?;
+        self.check_counts(key, &sold, draft)?;
         Ok(Some(path))
     }
 

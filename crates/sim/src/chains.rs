@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chimera_consensus::Manifest;
-use chimera_ops::{Batch, Leaf, Run};
+use chimera_ops::{Batch, Leaf, Lot, Run};
 use chimera_types::*;
 
 use crate::books::Unit;
 use crate::cast::{Cast, ValidatorId, Weights, within_bound};
 use crate::clients::receipts_of;
+use crate::counting::Matches;
 use crate::opening::partitions;
 use crate::pulling::is_pull;
 use crate::wire::{Group, group};
@@ -28,6 +29,7 @@ pub struct Known {
     pub sent_home: Vec<Unit>,
     /// What a base chain has not passed on.
     pub kept_home: Vec<Unit>,
+    pub matches: Matches,
     /// For each leaf that begins a batch, who signed that.
     pub signers: Vec<Option<Identity>>,
     pub deciders: BTreeSet<LedgerId>,
@@ -193,14 +195,15 @@ impl World {
             signers.push(Some(batch.head.signer));
             signers.resize(leaves.len(), None);
         }
-        let (mut sent_home, mut kept_home) = (Vec::new(), Vec::new());
+        let (mut sent_home, mut kept_home, mut matches) = (Vec::new(), Vec::new(), Matches::new());
         for ledger in block.header.draft.links.iter().map(|link| link.set.ledger) {
             let units =
                 |(pool, run): (String, Run)| (run.first..=run.last).map(move |unit| (ledger, pool_named(&pool), unit));
             sent_home.extend(self.host(seat).replica.app_mut().sent_home(ledger, hash).into_iter().flat_map(units));
-            for lot in self.host(seat).replica.app_mut().kept_home(ledger, hash) {
-                kept_home.extend(lot.units.iter().map(|unit| (ledger, pool_named(&lot.pool), unit)));
-            }
+            let of = |lot: Lot| Vec::from_iter(lot.units.iter().map(|unit| (ledger, pool_named(&lot.pool), unit)));
+            kept_home.extend(self.host(seat).replica.app_mut().kept_home(ledger, hash).into_iter().flat_map(of));
+            let matched = self.host(seat).replica.app_mut().matched_to_counts(ledger, hash).into_iter();
+            matches.extend(matched.map(|(lot, is_stocked)| (of(lot), is_stocked)).filter(|own| !own.0.is_empty()));
         }
         let (deciders, swept, revoked_singly, cancelled_before, deadlines_ms, sweeping) = Default::default();
         self.chains.blocks.insert(
@@ -211,6 +214,7 @@ impl World {
                 pulls,
                 sent_home,
                 kept_home,
+                matches,
                 signers,
                 deciders,
                 swept,

@@ -279,6 +279,15 @@ paths! {
     PoolAdded,
     /// One had no leg on one of its partition's ledgers.
     LedgerDropped,
+    /// A sale took the last unit that a pool's count allows. This and the next six take a seed with counts.
+    SoldUpToCount,
+    CountBelowBookings,
+    CountCameLate,
+    StockedToCount,
+    WithdrawnToCount,
+    /// A partition sent home the free units of a pool that owed some.
+    OwedUnitsReturned,
+    OwedUnitsReturnedWhileSolo,
     /// A replica has passed on a quorum with parts that it had kept. This and the next two take a seed with lists.
     ListedStatus,
     ListedHandover,

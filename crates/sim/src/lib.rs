@@ -13,6 +13,7 @@ mod chains;
 mod changing;
 mod clients;
 mod convoying;
+mod counting;
 mod coverage;
 mod decay;
 mod dice;
@@ -67,6 +68,7 @@ mod world;
 
 pub use changing::CHANGING_BIT;
 pub use convoying::CONVOY_BIT;
+pub use counting::COUNTING_BIT;
 pub use coverage::{Coverage, Path, RUNS_FOR_COVERAGE};
 pub use joining::JOINING_SEEDS;
 pub use leaving::LEAVING_BIT;

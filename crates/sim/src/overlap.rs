@@ -11,6 +11,7 @@ use chimera_types::{Block, Hash, Height, Kind, LedgerId, PartitionId};
 use crate::audit::{decided_chain, recorded_height};
 use crate::books::{Live, Unit};
 use crate::cast::within_bound;
+use crate::counting::owes_units;
 use crate::wire::{EVERYONE, Group, Harm, Traffic, group};
 use crate::workload::{POOLS, pool_named};
 use crate::world::{MS, Micros, SECOND, Seat, World};
@@ -121,9 +122,10 @@ impl World {
         for (pool, shown) in side.pools.iter().enumerate() {
             let freed = self.books.lapsed_above(seat.partition, committed, side.ledger, pool).without(&shown.booked);
             let booked = self.books.booked_at(seat.partition, height, side.ledger, pool).without(&freed);
+            let unsure = if owes_units(shown) { shown.pending.intersection(&booked) } else { shown.pending.clone() };
             let agrees = shown.booked == booked.without(&shown.pending)
                 && shown.free.intersection(&booked).is_empty()
-                && (shown.pending.is_empty() || !is_last || side.decided < height);
+                && (unsure.is_empty() || !is_last || side.decided < height);
             ensure!(agrees, "saw {shown:?} where ledger {} has {booked:?} of {} booked", side.ledger, POOLS[pool]);
         }
         let Some(feed) = &side.feed else { return Ok(()) };

@@ -179,7 +179,7 @@ impl World {
         ensure!(draft.time_ms < self.pulls.since_ms[&key] + PULL_LIFE_MS, "{key} was served after it had run out");
         self.send_shared_units(&key, (&units, to), draft, versions)?;
         self.books.pulled.extend(&units);
-        if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED) {
+        if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED || self.has_counts) {
             self.rules.note_shipment(ledger, draft, to);
         }
         self.coverage.reach(if units.is_empty() { Path::QuotaPulled } else { Path::Pulled });
@@ -189,14 +189,21 @@ impl World {
         Ok(())
     }
 
-    /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed.
+    /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed, unless the pool
+    /// has a count.
     pub fn enter_sent_home(&mut self, units: &[Unit], draft: &Draft, versions: usize) -> Verdict {
         let Some(&(ledger, ..)) = units.first() else { return Ok(()) };
         if self.rules.may_have_left(draft, ledger, &self.network) {
             return self.send_units("a side that has left", (units, self.network.base_chain(ledger)), draft);
         }
+        let has_count = |unit: &Unit| self.rules.counts_since(draft, ledger, unit.1).any(|count| count.units.is_some());
+        let (owed, units): (Vec<Unit>, Vec<Unit>) = units.iter().partition(|unit| has_count(unit));
+        let (units, is_solo) = (&units[..], draft.links.len() < self.network.ledgers_of(draft.partition).len());
+        if owed.iter().any(|unit| !self.books.pulled.contains(unit)) {
+            self.coverage.reach(if is_solo { Path::OwedUnitsReturnedWhileSolo } else { Path::OwedUnitsReturned });
+        }
+        self.send_units("a pool that owes units", (&owed, self.network.base_chain(ledger)), draft)?;
         let were_pulled = units.iter().all(|unit| self.books.pulled.contains(unit));
-        let is_solo = draft.links.len() < self.network.ledgers_of(draft.partition).len();
         ensure!(were_pulled || is_solo, "{units:?} went home from {}, where the operator put some", draft.partition);
         self.coverage.reach(if were_pulled { Path::IdleWentHome } else { Path::SentHome });
         self.send_shared_units("a block", (units, self.network.base_chain(ledger)), draft, versions)

@@ -11,8 +11,8 @@ use chimera_types::{Draft, Epoch, Height, Identity, LedgerId, Network, Partition
 use crate::books::{Unit, units_of};
 use crate::cast::{ACCOUNTS, KEYS};
 use crate::changing::opens_an_intent;
+use crate::counting::{Count, Counts, take_count};
 use crate::keeping::{Kept, sold_by};
-use crate::pulling::SHARED;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -36,8 +36,9 @@ struct Version {
     /// Of the one pool that has any.
     closed: Units,
     sale: PoolRules,
-    /// Whether the pool that can only be shared is.
-    shares: bool,
+    /// Which of the others are shared.
+    shared: BTreeSet<usize>,
+    counts: Counts,
     /// The partners that it has left.
     left: BTreeSet<String>,
     /// The transfers that brought this version to the other partitions.
@@ -61,10 +62,11 @@ impl Version {
     }
 
     fn shares(&self, pool: usize, unit: u16) -> bool {
-        match POOLS[pool] {
-            SHARED => self.shares,
-            other => other == RULED && self.sale.shared && self.closed.iter().all(|closed| closed != unit),
-        }
+        self.has_rule_shared(pool) && (POOLS[pool] != RULED || self.closed.iter().all(|closed| closed != unit))
+    }
+
+    fn has_rule_shared(&self, pool: usize) -> bool {
+        if POOLS[pool] == RULED { self.sale.shared } else { self.shared.contains(&pool) }
     }
 
     fn has_left(&self, partition: PartitionId, network: &Network) -> bool {
@@ -140,7 +142,8 @@ impl Rules {
             retired_ms: BTreeMap::new(),
             closed: Units::default(),
             sale: PoolRules::default(),
-            shares: false,
+            shared: BTreeSet::new(),
+            counts: Counts::default(),
             left: BTreeSet::new(),
             sent: Vec::new(),
         };
@@ -162,6 +165,19 @@ impl Rules {
 
     pub fn retired_ms(&self, ledger: LedgerId, pool: usize) -> Option<u64> {
         self.latest(ledger).retired_ms.get(&pool).copied()
+    }
+
+    pub fn has_rule_shared(&self, ledger: LedgerId, pool: usize) -> bool {
+        self.latest(ledger).has_rule_shared(pool)
+    }
+
+    pub fn counts(&self, ledger: LedgerId) -> Counts {
+        self.latest(ledger).counts
+    }
+
+    /// All that a pool has had from the oldest that a block may have met.
+    pub fn counts_since(&self, draft: &Draft, ledger: LedgerId, pool: usize) -> impl Iterator<Item = Count> {
+        self.since(draft.partition, ledger, draft.height).iter().map(move |rules| rules.counts[pool])
     }
 
     pub fn policy(&self, set: SetId) -> (u32, bool) {
@@ -223,8 +239,13 @@ impl Rules {
                 };
                 Path::Closed
             }
-            Operation::SetRules(set) if set.pools == [SHARED] => {
-                next.shares = set.rules.values.shared;
+            // The workload never lifts that rule.
+            Operation::SetRules(set) if set.pools != [RULED] => {
+                next.shared.insert(pool_named(&set.pools[0]));
+                Path::PoolRulesSet
+            }
+            Operation::SetCapacity(set) => {
+                take_count(&mut next.counts, set);
                 Path::PoolRulesSet
             }
             Operation::SetRules(set) => {
@@ -464,6 +485,11 @@ impl World {
                 || rules.sale.max_hold_ms.is_some_and(|most| book.hold_ms > Some(most));
             (is_ruled && bars_sale) || ((is_ruled || is_narrowed) && (is_short || lacks_consent))
         };
+        let names_tokens = |ledger: LedgerId, rules: &Version| {
+            let Some(Operation::Book(book)) = self.clients.operation(&key.to_string()) else { return false };
+            let legs = book.legs.iter().filter(|leg| leg.same_units && self.ledger_of(leg) == ledger);
+            legs.flat_map(sold_by).any(|pool| rules.counts[pool_named(pool)].units.is_some())
+        };
         // The workload's are all past.
         let deadlines = || deed.gives_up.iter().map(|sale| self.rules.deadlines[sale]);
         let (justified, path) = match verdict.reason {
@@ -481,6 +507,7 @@ impl World {
             Some(Reason::CancelUntilMs) if self.clients.orders[&key.to_string()].is_stand_in() => {
                 (deadlines().any(|[_, may_have]| may_have), Path::RefusedByRule)
             }
+            Some(Reason::HasCapacity) if books => (may_rule(&names_tokens), Path::RefusedByRule),
             Some(Reason::AccountSuspended) => {
                 let is_removed = |rules: &Version| rules.account(author).is_some_and(|own| own.identities.is_empty());
                 let suspends =
@@ -518,7 +545,7 @@ impl World {
                     ruled.any(|unit| rules.closed.iter().any(|closed| closed == unit.2))
                 };
                 ensure!(
-                    may_all(&|l, rules| !is_closed(l, rules) && !breaks(l, rules)),
+                    may_all(&|l, rules| !(is_closed(l, rules) || breaks(l, rules) || names_tokens(l, rules))),
                     "it took a closed unit, or broke a rule"
                 );
                 let confirms = matches!(verdict.effect, Some(Effect::Confirmed | Effect::Extended));

@@ -372,6 +372,7 @@ impl World {
             self.await_transfers("transfers arrive", ledger)?;
             self.await_sweeps(ledger, sweeps)?;
             self.demand("idle units go home", |world| world.idle_units_are_home(ledger))?;
+            self.demand("counts are met", |world| world.counts_are_met(ledger))?;
             self.forget_seen_pulls(ledger);
             self.await_transfers("they arrive", ledger)?;
             let mut places = self.books.places.clone();

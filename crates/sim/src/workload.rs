@@ -52,6 +52,7 @@ impl World {
     }
 
     pub fn order_stock(&mut self) {
+        self.has_counts.then(|| self.share_every_pool());
         self.order_first_rules();
         for ledger in self.cast.ledgers() {
             self.partitions_of(ledger).into_iter().for_each(|partition| self.order_stock_in(ledger, partition));
@@ -90,6 +91,9 @@ impl World {
             self.order_a_change(partition);
             self.replace_a_standing_trip(partition);
             self.dice.percent(25).then(|| self.order_a_revocation(ledger, partition));
+        }
+        if self.has_counts && self.dice.percent(15) {
+            self.order_a_count(ledger);
         }
         match self.dice.below(100) {
             56..62 => return self.order_a_pull(ledger, partition),

@@ -12,6 +12,7 @@ use crate::books::Books;
 use crate::cast::Cast;
 use crate::chains::Chains;
 use crate::clients::Clients;
+use crate::counting::Tallies;
 use crate::dice::Dice;
 use crate::exhaustion::Exhaustion;
 use crate::faults::Storm;
@@ -105,6 +106,7 @@ pub struct World {
     /// The highest term that a correct process has entered on each base chain.
     pub base_terms: BTreeMap<LedgerId, u32>,
     pub books: Books,
+    pub tallies: Tallies,
     pub pulls: Pulls,
     pub openings: Openings,
     pub sightings: Sightings,
@@ -120,6 +122,7 @@ pub struct World {
     pub has_leaving: bool,
     pub has_lists: bool,
     pub has_changes: bool,
+    pub has_counts: bool,
 }
 
 impl World {
@@ -127,8 +130,9 @@ impl World {
         let mut dice = Dice::new(seed);
         let (has_lists, is_wide) = (seed & crate::LISTED_BIT != 0, seed & crate::WIDE_BIT != 0);
         let beat = crate::convoying::draw_beat(&mut dice, seed);
-        let has_changes = seed & crate::CHANGING_BIT != 0;
-        let seed = seed & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT | crate::CHANGING_BIT);
+        let (has_changes, has_counts) = (seed & crate::CHANGING_BIT != 0, seed & crate::COUNTING_BIT != 0);
+        let seed = seed
+            & !(crate::LISTED_BIT | crate::WIDE_BIT | crate::CONVOY_BIT | crate::CHANGING_BIT | crate::COUNTING_BIT);
         chimera_types::testing::watch_signings();
         let theme = Theme::of(seed);
         let has_small_limits = SMALL_LIMIT_SEEDS.contains(&seed);
@@ -162,6 +166,7 @@ impl World {
             register: Register::default(),
             base_terms: BTreeMap::new(),
             books: Books::default(),
+            tallies: Tallies::default(),
             pulls: Pulls::default(),
             openings: Openings::default(),
             sightings: Sightings::default(),
@@ -173,6 +178,7 @@ impl World {
             has_leaving: seed & crate::LEAVING_BIT != 0,
             has_lists,
             has_changes,
+            has_counts,
             digest: Hash::ZERO,
             events: 0,
             tracing,

@@ -1,6 +1,6 @@
 use chimera_sim::{
-    CHANGING_BIT, Coverage, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path, RUNS_FOR_COVERAGE,
-    SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
+    CHANGING_BIT, COUNTING_BIT, Coverage, JOINING_SEEDS, LEAVING_BIT, LISTED_BIT, OPENING_SEEDS, Path,
+    RUNS_FOR_COVERAGE, SMALL_LIMIT_SEEDS, WIDE_BIT, run, survey,
 };
 
 #[global_allocator]
@@ -93,4 +93,12 @@ fn trips_change_their_suppliers_amid_everything_else() {
     let paths =
         [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate, Path::PoolAdded, Path::LedgerDropped];
     assert_reached(&pass(CHANGING_BIT, 48), &paths);
+}
+
+#[test]
+fn nothing_is_sold_beyond_a_count_amid_everything_else() {
+    let paths = [Path::SoldUpToCount, Path::CountBelowBookings, Path::CountCameLate, Path::OwedUnitsReturned];
+    for first in [COUNTING_BIT, COUNTING_BIT + CHANGING_BIT + OPENING_SEEDS.start] {
+        assert_reached(&pass(first, 16), &paths);
+    }
 }

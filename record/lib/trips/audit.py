@@ -117,7 +117,8 @@ def confirmed(line: Json) -> list[Json]:
 
 
 # Each finds a part of a line, and falsifies it.
-LIES: dict[str, tuple[Callable[[Json], list[Json]], Callable[[Json, list[Json]], object]]] = {
+Lies = dict[str, tuple[Callable[[Json], list[Json]], Callable[[Json, list[Json]], object]]]
+LIES: Lies = {
     "nothing is released": (released, lambda _, holds: holds.clear()),
     "another unit is released": (released, lambda _, holds: holds[0].update(units=[999])),
     "the finish is missing": (released, lambda line, _: line["outcome"].pop("replaced")),
@@ -126,9 +127,9 @@ LIES: dict[str, tuple[Callable[[Json], list[Json]], Callable[[Json, list[Json]],
 }
 
 
-def unnoticed_lies(path: Path) -> list[str]:
+def unnoticed_lies(path: Path, lies: Lies) -> list[str]:
     lines, unnoticed = [json.loads(line) for line in path.read_text().splitlines()], []
-    for name, (find, falsify) in LIES.items():
+    for name, (find, falsify) in lies.items():
         at, false = next(at for at, line in enumerate(lines) if find(line)), path.with_suffix(".false")
         # Its repeats tell the same lie.
         told = [copy.deepcopy(line) if line["op"] == lines[at]["op"] else line for line in lines]

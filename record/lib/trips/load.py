@@ -166,6 +166,9 @@ class Load:
             self.insist(self.write_op("hotel", op="retire", ledger="hotel", pools=NIGHTS[:1]), "hotel")
         self.stopping.wait()
 
+    def meddlers(self) -> list[Callable[[], None]]:
+        return [self.interfere, self.retire]
+
     @contextmanager
     def running(self, afterwards: Callable[[], None] = lambda: None) -> Iterator[None]:
         def repeat(step: Callable[[], None]) -> None:
@@ -173,8 +176,9 @@ class Load:
                 step()
 
         self.stopping.clear()
-        with ThreadPoolExecutor(TRAVELERS + 2) as pool:
-            runs = [pool.submit(repeat, step) for step in [self.travel] * TRAVELERS + [self.interfere, self.retire]]
+        steps = [self.travel] * TRAVELERS + self.meddlers()
+        with ThreadPoolExecutor(len(steps)) as pool:
+            runs = [pool.submit(repeat, step) for step in steps]
             try:
                 yield
             finally:
@@ -189,6 +193,8 @@ class Load:
     def summary(self) -> str:
         def kind(op: Json) -> str:
             adds = any("add" in leg for leg in op.get("legs", ()))
+            if op["op"] == "set_capacity":
+                return "counts"
             return "changes" if is_change(op) else "added nights" if adds else "amendments" if "keep" in op else ""
 
         counts = Counter(
