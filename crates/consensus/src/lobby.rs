@@ -3,6 +3,8 @@
 //! A gateway learns of an opening from the base chain, and so always comes too early. Its questions wait here until the
 //! import that admits it is decided. Its first bookings wait only until that is executed, and so follow in the next block.
 //! So does its question for the openings, since it is no [stranger](crate::strangers) from then on.
+//!
+//! The imports themselves wait here for the partition's first block. A captain sends all three blocks in one leaf.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -29,7 +31,7 @@ struct Guest {
     heard_at: Duration,
 }
 
-/// An entry that has come ahead of its author's admission.
+/// An entry that has come ahead of its author's admission, or an import that awaits nothing but the first block.
 pub(crate) struct Forerunner {
     pub from: Identity,
     pub entry: Entry,
@@ -124,6 +126,10 @@ impl Lobby {
         {
             self.entries.push(new);
         }
+    }
+
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
     }
 
     /// Takes out the entries all of whose transfers have come.

@@ -145,6 +145,7 @@ pub enum Message {
     /// An entry for the leader, which is of use only once these transfers are imported.
     SubmitAfter(Entry, Vec<Transit>),
     /// The same, where those transfers also admit its author. The sender can't know who leads yet, so all validators get it.
+    /// With no transfers, it is an import for the captain of a partition that has yet to make its first block.
     SubmitAhead(Entry, Vec<Transit>),
     /// Asks for the handovers of a member's base chain after this set.
     FetchLineage(SetId),

@@ -12,7 +12,7 @@ use chimera_types::{
 
 use super::wire::{Cargo, Head, Slice, Sum};
 use crate::placement::{AGGREGATORS_MAX, Placement};
-use crate::proposer::FILLERS_MAX;
+use crate::proposer::{FILLERS_MAX, PRELUDES_MAX};
 
 pub(super) struct Listing {
     /// Their places in the cargo, ascending, and in the list.
@@ -98,8 +98,8 @@ impl Manifest {
                 && sets.contains(&head.anchor)
                 && sets.iter().any(|set| is_sealed(set).is_some())
                 && cargo.block.is_some() == (head.first_vote == Kind::OneB)
-                && cargo.fillers.len() <= FILLERS_MAX
-                && cargo.fillers.iter().all(|filler| filler.entries.is_empty())
+                && cargo.fillers.len() <= FILLERS_MAX + PRELUDES_MAX
+                && cargo.fillers.iter().filter(|filler| !filler.entries.is_empty()).count() <= PRELUDES_MAX
         };
         let is_sound = (1..=LIST_LEAVES_MAX).contains(&cargo.len())
             && cargo.is_sorted_by(|one, next| one.partition < next.partition)

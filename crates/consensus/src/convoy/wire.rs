@@ -106,7 +106,8 @@ pub struct Cargo {
     pub salt: VoteSalt,
     /// A tip has none.
     pub block: Option<Arc<Block>>,
-    /// Empty blocks just below it, while a validator waits for the chain to grow. The vote on the block covers them.
+    /// The blocks just below it, which the vote on it covers: empty ones while a validator waits for the chain to grow, and
+    /// those that a first bundle needs.
     pub fillers: Vec<Arc<Block>>,
     /// What a voter needs to know first. They prove themselves.
     pub quorums: Vec<Quorum>,

@@ -33,7 +33,7 @@ pub enum Command {
     Admission,
     /// Own business that can wait.
     News(LedgerId, u64),
-    /// It brings what a ledger [lacks](Tape::lacks_imports).
+    /// It brings what a ledger [lacks](Tape::lacks_imports). The first ledger's also admits the accounts.
     Import(LedgerId),
     /// An account's, on the first ledger. Its block is urgent.
     Pull(u64),
@@ -74,6 +74,7 @@ pub struct Tape {
     pub awaits_admission: bool,
     /// The ledgers whose transfers are on their way, as bits.
     pub lacks_imports: u8,
+    pub has_block: bool,
     /// The last block that it was told of as decided, with no proof.
     pub unproven: Hash,
     /// While it awaits admission, one side has heard of the first.
@@ -108,6 +109,7 @@ impl Default for Tape {
             admits_all: false,
             awaits_admission: false,
             lacks_imports: 0,
+            has_block: false,
             unproven: Hash::ZERO,
             has_pulled: false,
             extract_bytes: None,
@@ -135,6 +137,7 @@ impl Application for Tape {
         let (owner, author, work) = match Command::of(entry).ok_or(Rejection::Invalid)? {
             Command::Bundle(_) if self.awaits_admission => return Err(Rejection::UnknownAuthor),
             Command::Admission => (Some(0), Party::Operator(0), 1),
+            Command::Import(_) if !self.has_block => return Err(Rejection::Early),
             Command::Import(ledger) if self.lacks_imports & 1 << ledger == 0 => return Err(Rejection::Stale),
             Command::Import(ledger) => (Some(ledger), Party::Operator(ledger), 1),
             Command::Bundle(_) | Command::Large(..) | Command::Pruning | Command::Slow(_) | Command::Urgent(_) => {
@@ -170,7 +173,8 @@ impl Application for Tape {
         let due = (draft.height.is_multiple_of(self.snapshot_every) && joint)
             || (draft.height.is_multiple_of(REQUESTS_PER_SNAPSHOT) && entries.contains(&Entry::SnapshotRequest));
         let has = |is_it: fn(Command) -> bool| entries.iter().filter_map(Command::of).any(is_it);
-        self.awaits_admission &= !has(|command| matches!(command, Command::Admission));
+        self.awaits_admission &= !has(|command| matches!(command, Command::Admission | Command::Import(0)));
+        self.has_block = true;
         self.spent_ms += if joint { self.slowness_ms } else { 0 };
         for command in entries.iter().filter_map(Command::of) {
             self.spent_ms += if let Command::Slow(ms) = command { ms } else { 0 };

@@ -456,7 +456,7 @@ impl Mempool {
         self.mark_included(entries, block);
         // Every import is early until a new partition's first block has given the sides their sets.
         if !std::mem::replace(&mut self.has_seen_block, true) {
-            let early = self.tracked.values_mut().filter(|item| item.admission.is_none() && item.left_until.is_zero());
+            let early = self.tracked.values_mut().filter(|item| item.is_early_and_first());
             early.for_each(|item| item.offer_at = cx.now.monotonic);
         }
         for item in self.tracked.values_mut().filter(|item| item.work_ahead > 0) {
@@ -550,6 +550,12 @@ impl Mempool {
     /// Whether this replica carries an entry that the application hasn't admitted.
     pub fn carries_early(&self) -> bool {
         self.tracked.values().any(|item| item.role == Role::Carried && item.admission.is_none())
+    }
+
+    /// The carried entries that it would offer at once, if the application admitted them.
+    pub fn early_imports(&self) -> impl Iterator<Item = &Entry> {
+        let early = self.tracked.values().filter(|item| item.role == Role::Carried && item.is_early_and_first());
+        early.map(|item| &item.entry)
     }
 
     pub fn oldest_own(&self) -> Option<Duration> {

@@ -80,6 +80,11 @@ impl Tracked {
         !matches!(self.role, Role::Watched(_))
     }
 
+    /// Whether it waits only for the application, and not for this validator's turn.
+    pub fn is_early_and_first(&self) -> bool {
+        self.admission.is_none() && self.left_until.is_zero()
+    }
+
     pub fn owner(&self) -> Option<LedgerId> {
         self.admission?.owner
     }

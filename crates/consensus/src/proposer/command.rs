@@ -17,6 +17,8 @@ const IN_FLIGHT_SIXTEENTHS: u64 = 13;
 const BLOCK_BYTES: usize = 1 << 20;
 /// Two leaves with so many are in flight at once.
 pub(crate) const FILLERS_MAX: usize = crate::WINDOW as usize * 3 / 8;
+/// A first bundle can be screened only after the block with its imports, and those only after the one with the openings.
+pub(crate) const PRELUDES_MAX: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Command {

@@ -19,7 +19,7 @@ use chimera_types::{BLOCK_WORK_MAX, Ballot, Hash, Height, Identity, Kind, Ledger
 
 pub(crate) use self::building::{Content, Start, verdict};
 use self::command::Command;
-pub(crate) use self::command::{FILLERS_MAX, Taking};
+pub(crate) use self::command::{FILLERS_MAX, PRELUDES_MAX, Taking};
 use self::dating::Held;
 pub(crate) use self::dating::Release;
 use self::opening::{Opening, Tip};

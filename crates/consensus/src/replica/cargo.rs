@@ -93,16 +93,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         // Its entries leave the queue, so it may rest again.
         self.schedule.want_tick_if(!self.is_dormant());
-        let fillers = Vec::from_iter(std::iter::from_fn(|| self.fill(&ballot)).take(proposer::FILLERS_MAX));
-        let state: (&mut dyn Application, _) = (&mut *self.app, &mut self.mempool);
-        let block = match self.proposer.command_mut().build(facts!(self), state, &ballot, is_new) {
-            Ok(Some(built)) => self.executor.adopt_own(&mut surroundings!(self), built),
-            Ok(None) => return Offered::Nothing,
-            Err(problem) => {
-                self.outbox.note(Note::InvalidBlock(problem));
-                return Offered::Nothing;
-            }
-        };
+        let mut fillers = Vec::from_iter(std::iter::from_fn(|| self.fill(&ballot)).take(proposer::FILLERS_MAX));
+        let Some(mut block) = self.build_cargo(&ballot, is_new) else { return Offered::Nothing };
+        for _ in 0..proposer::PRELUDES_MAX {
+            let is_due = self.take_forerunners() && self.cargo_due().is_some_and(|due| due <= now.monotonic);
+            let Some(next) = is_due.then(|| self.build_cargo(&ballot, false)).flatten() else { break };
+            fillers.push(std::mem::replace(&mut block, next));
+        }
         let (facts, partition) = (facts!(self), self.cx.config.partition);
         let drafts = fillers.iter().chain([&block]).map(|block| &block.header.draft);
         let unlisted = drafts.filter(|draft| draft.settled > self.proposer.command().listed);
@@ -120,6 +117,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         };
         let is_first = !authenticators::suffice(&self.cx, &self.chain, &self.pacemaker, &cargo.statement(Kind::OneB));
         Offered::Cargo { cargo, is_first, is_bulky: self.mempool.bulk.is_growing(now.wall_ms) }
+    }
+
+    fn build_cargo(&mut self, ballot: &Ballot, is_new: bool) -> Option<Arc<Block>> {
+        let state: (&mut dyn Application, _) = (&mut *self.app, &mut self.mempool);
+        let built = self.proposer.command_mut().build(facts!(self), state, ballot, is_new);
+        let built = built.map_err(|problem| self.outbox.note(Note::InvalidBlock(problem))).ok()??;
+        Some(self.executor.adopt_own(&mut surroundings!(self), built))
     }
 
     /// Voters have verified a tip by now, so later blocks may settle it with no proof.
@@ -233,6 +237,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                     && node.decision_can_wait()
                     && node.next_sets.is_empty()
                     && !node.concerns.changes_keys
+                    && cargo.fillers.iter().all(|filler| filler.entries.is_empty())
                     && !self.pacemaker.owes_block(first)
                     && self.cx.mine().iter().all(|&ledger| self.rejoin.is_ready(ledger))
                     && !self.reader.is_recent(&self.cx) =>

@@ -178,6 +178,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         let route = Route { aggregators: vec![captain], ..Route::default() };
         self.overlay.adopt(&self.cx, &mut self.outbox, &ballot, &route, 0);
         if !self.mempool.is_empty() {
+            self.send_imports_ahead(captain);
             self.mempool.offer_again(now.monotonic);
             self.schedule.want_tick();
             self.schedule.step_at(now.monotonic);

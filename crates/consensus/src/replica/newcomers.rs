@@ -94,9 +94,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// Only a new author's entry may pass for its own, or anybody could fill an account's queue with replays.
     pub(super) fn on_submit_ahead(&mut self, from: Identity, entry: Entry, awaited: Vec<Transit>) {
         let is_awaited = |transit| !mempool::has_come(&*self.app, transit);
+        let is_import = awaited.is_empty() && self.has_no_block();
         if self.cx.config.partition.is_opened()
-            && awaited.iter().any(is_awaited)
-            && mempool::screen(&self.cx, &mut *self.app, &entry) == Err(Rejection::UnknownAuthor)
+            && (is_import
+                || (awaited.iter().any(is_awaited)
+                    && mempool::screen(&self.cx, &mut *self.app, &entry) == Err(Rejection::UnknownAuthor)))
         {
             self.lobby.keep_entry(Forerunner { from, entry, awaited, came_at: self.cx.now.monotonic });
         } else if self.is_leader() || self.is_captain() {
@@ -109,13 +111,37 @@ impl<A: Application, D: Disk> Replica<A, D> {
         for (from, message) in self.lobby.admit(decided, now.monotonic, |key| self.app.party_of(key).is_some()) {
             self.receive(from, message, now);
         }
-        for kept in self.lobby.take_entries(now.monotonic, |transit| mempool::has_come(&*self.app, transit)) {
-            if (self.is_leader() || self.is_captain())
-                && let Ok(admission) = mempool::screen(&self.cx, &mut *self.app, &kept.entry)
-                && let Some(author) = admission.author
-            {
-                submitting!(self).queue(kept.from, Submitter::Party(author), kept.entry, Vec::new());
+        self.take_forerunners();
+    }
+
+    /// Has a leader queue the entries that the last block has let in. Returns whether there were any.
+    pub(super) fn take_forerunners(&mut self) -> bool {
+        if !self.lobby.has_entries() || self.has_no_block() {
+            return false;
+        }
+        let kept = self.lobby.take_entries(self.cx.now.monotonic, |transit| mempool::has_come(&*self.app, transit));
+        let (has_any, leads) = (!kept.is_empty(), self.is_leader() || self.is_captain());
+        for Forerunner { from, entry, awaited, .. } in kept.into_iter().filter(|_| leads) {
+            if awaited.is_empty() {
+                submitting!(self).on_submit(from, entry, awaited);
+            } else if let Ok(Some(author)) = mempool::screen(&self.cx, &mut *self.app, &entry).map(|it| it.author) {
+                submitting!(self).queue(from, Submitter::Party(author), entry, Vec::new());
             }
         }
+        has_any
+    }
+
+    /// No import can be screened until a block has given the sides their sets. So its first carriers send it ahead, and it
+    /// travels with that block.
+    pub(super) fn send_imports_ahead(&mut self, captain: Identity) {
+        if self.cx.config.partition.is_opened() && self.has_no_block() {
+            let ahead = self.mempool.early_imports().map(|entry| Message::SubmitAhead(entry.clone(), Vec::new()));
+            ahead.for_each(|message| self.outbox.send([captain], message));
+        }
+    }
+
+    fn has_no_block(&self) -> bool {
+        let latest = |&ledger| self.chain.tree().get(&self.executor.latest(ledger));
+        self.cx.ledgers().iter().filter_map(latest).all(|node| node.height() == 0)
     }
 }

@@ -1,6 +1,11 @@
 //! A gateway's first visit to a partition whose ballot is lent.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use chimera_consensus::Message;
+use chimera_consensus::convoy::Signal;
 use chimera_types::{PartitionId, Transit};
 
 use super::all;
@@ -31,4 +36,31 @@ fn a_first_bundle_waits_at_the_captain_and_follows_its_accounts_admission() {
     // Five trips of 40 ms decide both blocks, one tells the gateway, and it fetches the settled blocks and then the rest.
     let wait_ms = sea.longest(since, all) - 1_200;
     assert!(wait_ms < 11 * 40, "{wait_ms}");
+}
+
+#[test]
+fn one_leaf_has_the_openings_the_imports_and_the_first_bundle() {
+    let (mut sea, id) = (Sea::launched(Some(BEAT), TWIN), partition(&[0, 5]));
+    for &index in LEDGERS[0].iter().chain(LEDGERS[5]).chain(&[GATEWAY]) {
+        let tape = sea.replica(index, id).app_mut();
+        (tape.awaits_admission, tape.lacks_imports) = (true, 1 | 1 << 5);
+    }
+    let leaves = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = leaves.clone();
+    sea.meddler = Some(Box::new(move |_, _, packet| {
+        if let Packet::Signal(Signal::Slice(slice)) = packet {
+            seen.borrow_mut().extend(slice.cargo.iter().filter(|it| it.partition == id).map(|it| it.height));
+        }
+        true
+    }));
+    let awaited = [0, 5].map(|ledger| Transit { ledger, from: PartitionId::listed(ledger.into()), to: id, count: 1 });
+    for (ledger, index) in [(0, 3), (5, 21)] {
+        sea.replica(index, id).carry_at_once(Command::Import(ledger).entry()).unwrap();
+    }
+    let (since, bundle) = (sea.now, Command::Bundle(0).entry());
+    let bundle = sea.replica(GATEWAY, id).submit_ahead(bundle, awaited.into()).unwrap();
+    sea.watch(id, bundle);
+    sea.run(3_000);
+    assert!(sea.longest(since, all) < 1_000 && sea.timed_out().is_empty(), "{:?}", sea.notes);
+    assert_eq!(*leaves.borrow(), [3].into());
 }
