@@ -76,7 +76,9 @@ use crate::strangers::Strangers;
 use crate::sync::{Ancestry, Fetcher, ParkedFetches};
 use crate::verdicts::{Known, Verdicts};
 use crate::wal::Survey;
-use crate::{Busiest, Config, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs};
+use crate::{
+    Busiest, Config, Heartbeat, LedgerStatus, Manifest, Message, Now, OpenError, Output, PartitionStatus, Repairs,
+};
 
 /// One process's part in one partition: a validator while its key is in a set, and a follower otherwise.
 pub struct Replica<A, D> {
@@ -137,7 +139,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             }
             self.heed(&from, &message);
         }
-        self.schedule.want_tick_if(!is_known || !(message.is_light() || self.is_light_for_follower(&message)));
+        let is_light = message.is_light()
+            || self.is_light_for_follower(&message)
+            || matches!(&message, Message::Heartbeat(it) if self.is_no_news(it));
+        self.schedule.want_tick_if(!(is_known && is_light));
         if is_known && message.asks_for_decisions() {
             self.prove_decision();
         }
@@ -642,6 +647,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
 /// Proposals and heartbeats.
 impl<A: Application, D: Disk> Replica<A, D> {
+    /// Whether it only shows that the leader lives. Flowing blocks bring the ticks that take note of that.
+    fn is_no_news(&self, heartbeat: &Heartbeat) -> bool {
+        let Heartbeat { ballot, tip, route, idle, dormant, bulky, stalled, handoff, .. } = heartbeat;
+        !(*idle || *dormant || *bulky || *stalled || handoff.is_some() || self.is_dormant() || self.is_lent())
+            && facts!(self).is_current(ballot)
+            && facts!(self).is_flowing(ballot)
+            && *tip == self.offers.proposed(ballot.sets[0].ledger).map(|mark| mark.height)
+            && route == self.overlay.route(ballot.sets[0].ledger)
+    }
+
     /// The costly part of taking a proposal. A relay does it at its next input or tick, so that the block can leave first.
     pub fn finish_proposal(&mut self) {
         if let Some(unfinished) = self.unfinished.take() {

@@ -142,6 +142,6 @@ impl<A: Application, D: Disk> Replica<A, D> {
 
     fn has_no_block(&self) -> bool {
         let latest = |&ledger| self.chain.tree().get(&self.executor.latest(ledger));
-        self.cx.ledgers().iter().filter_map(latest).all(|node| node.height() == 0)
+        self.cx.ledgers().iter().map(latest).all(|node| node.is_some_and(|node| node.height() == 0))
     }
 }

@@ -1,10 +1,12 @@
 //! A base chain whose every block has a pull.
 
-use chimera_consensus::Message;
+use std::sync::Mutex;
+
+use chimera_consensus::{Heartbeat, Message};
 use chimera_types::testing::take_simulated_work;
 use chimera_types::{Hash, Kind};
 
-use crate::cluster::{A, Cluster, DELAY, GATEWAY};
+use crate::cluster::{A, Cluster, DELAY, GATEWAY, secret};
 use crate::fakes::Command;
 
 /// Sends a pull every 5 ms, and looks at the cluster each millisecond. Returns how many blocks were decided.
@@ -63,6 +65,32 @@ fn all_know_of_each_decision_at_once_and_only_the_leader_and_a_captain_verify_it
     // Those three and the gateway, which this cluster has verify its proofs again, and everybody for each verdict.
     let pairings = take_simulated_work().pairings;
     assert!(pairings < 6 * blocks + 3 * GATEWAY as u64, "{pairings} for {blocks}");
+}
+
+#[test]
+fn a_heartbeat_between_its_blocks_calls_for_no_tick_unless_it_has_news() {
+    static LAST: Mutex<Option<Heartbeat>> = Mutex::new(None);
+    let mut cluster = busy_chain();
+    let leader = cluster.leader();
+    cluster.tampering = Some((leader, |message, _| {
+        if let Message::Heartbeat(heartbeat) = message {
+            *LAST.lock().unwrap() = Some(Heartbeat::clone(heartbeat));
+        }
+        Default::default()
+    }));
+    pull_for(&mut cluster, 200, |_| {});
+    let (last, now) = (LAST.lock().unwrap().take().unwrap(), cluster.clock());
+    let decided = cluster.replica(GATEWAY).decided(A).0;
+    let mut wants_tick = |heartbeat: Heartbeat| {
+        let gateway = cluster.replica(GATEWAY);
+        gateway.tick(now);
+        gateway.receive(secret(leader).identity(), Message::Heartbeat(heartbeat.into()), now);
+        gateway.wants_tick()
+    };
+    let mut at_tips = (decided..decided + 8).map(|tip| Heartbeat { tip: Some(tip), ..last.clone() });
+    let plain = at_tips.find(|heartbeat| !wants_tick(heartbeat.clone())).unwrap();
+    assert!(wants_tick(Heartbeat { tip: plain.tip.map(|tip| tip + 1), ..plain.clone() }));
+    assert!(wants_tick(Heartbeat { handoff: Some(1), ..plain }));
 }
 
 #[test]
