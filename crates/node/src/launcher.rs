@@ -55,6 +55,8 @@ pub(crate) struct Launcher<H: Hook> {
     pub parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
     /// Those that were taken, for a partition that is opened again.
     pub taken_parcels: Mutex<BTreeMap<PartitionId, BTreeMap<Slot, Parcel>>>,
+    /// The partitions that will soon take their parcels unasked, and are in no hurry for exports.
+    pub collectors: Mutex<BTreeSet<PartitionId>>,
     /// The height at which each partition last diverged with no snapshot to install.
     pub divergences: Mutex<BTreeMap<PartitionId, Height>>,
     pub newest_sets: NewestSets,
@@ -328,11 +330,19 @@ impl<H: Hook> Launcher<H> {
     }
 
     pub fn leave_parcel(&self, to: PartitionId, parcel: Parcel) {
-        lock(&self.parcels).entry(to).or_default().insert(parcel.slot(), parcel);
-        self.bell(to).inspect(Bell::ring);
+        let slot = parcel.slot();
+        lock(&self.parcels).entry(to).or_default().insert(slot, parcel);
+        if !(matches!(slot, Slot::Export(..)) && lock(&self.collectors).contains(&to)) {
+            self.bell(to).inspect(Bell::ring);
+        }
     }
 
-    pub fn take_parcels(&self, partition: PartitionId) -> impl Iterator<Item = Parcel> + use<H> {
+    /// One that `collects` isn't called for the next exports. That is noted first, so none is left behind when it ends.
+    pub fn take_parcels(&self, partition: PartitionId, collects: bool) -> impl Iterator<Item = Parcel> + use<H> {
+        match collects {
+            true => lock(&self.collectors).insert(partition),
+            false => lock(&self.collectors).remove(&partition),
+        };
         let parcels = lock(&self.parcels).remove(&partition).unwrap_or_default();
         if !parcels.is_empty() {
             lock(&self.taken_parcels).entry(partition).or_default().extend(parcels.clone());

@@ -201,6 +201,7 @@ impl<R: Send + 'static> Node<R> {
             started: Default::default(),
             parcels: Default::default(),
             taken_parcels: Default::default(),
+            collectors: Default::default(),
             divergences: Default::default(),
             newest_sets: Default::default(),
             accuser: Default::default(),

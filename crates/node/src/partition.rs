@@ -601,7 +601,9 @@ impl<H: Hook> Partition<H> {
 
     fn exchange_parcels(&mut self, replica: &mut Replica, now: Now) {
         let Some(relayer) = &mut self.relayer else { return };
-        self.launcher.take_parcels(self.id).for_each(|parcel| relayer.accept(parcel));
+        // Every pull is acknowledged to its base chain, whose other validators leave that to the leader at first.
+        let collects = replica.base_term().is_some() && !(replica.is_leader() || replica.is_dormant());
+        self.launcher.take_parcels(self.id, collects).for_each(|parcel| relayer.accept(parcel));
         for (to, parcel) in relayer.turn(replica, now.monotonic) {
             self.launcher.leave_parcel(to, parcel);
         }

@@ -33,6 +33,8 @@ const EXPORT_BYTES_CARRIED_MAX: usize = 4 << 20;
 const PROMPT_EXPORTS_MAX: usize = 8;
 /// Of the blocks that one turn has decided. More come only while a replica catches up, and nobody will import from those.
 const DECISIONS_SHARED_MAX: usize = 16;
+/// So long after this validator's last export, a leader may still make its own from a later block.
+const EXPORTS_DIFFER_BY: Duration = Duration::from_secs(1);
 
 /// News for another partition. It makes any earlier parcel of the same slot needless.
 #[derive(Debug, Clone)]
@@ -265,7 +267,7 @@ impl Relayer {
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
-        self.share_decisions(replica);
+        self.share_decisions(replica, now);
         if std::mem::take(&mut self.dropped) {
             self.recall_outdated(replica.app().borrow());
         }
@@ -286,15 +288,20 @@ impl Relayer {
         parcels
     }
 
-    /// Any decided block may be the one that a leader imports from, so these aren't spaced out as exports are.
-    fn share_decisions<A, D>(&mut self, replica: &Replica<A, D>)
+    /// While a side has news, any decided block may be the one that a leader imports from.
+    fn share_decisions<A, D>(&mut self, replica: &Replica<A, D>, now: Duration)
     where
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
         let (inventory, sets): (&Inventory, _) = (replica.app().borrow(), replica.sets());
         let decided = self.decided.replace(Vec::new()).into_iter().flatten().rev();
-        let own = decided.filter(|&(ledger, _)| sets.latest(ledger).weight_of(&self.validator) > 0);
+        let has_news = |ledger| {
+            self.exported.get(&ledger).is_none_or(|last| {
+                now < last.next_urgent_at + EXPORTS_DIFFER_BY || inventory.export_version(ledger, sets) != last.version
+            })
+        };
+        let own = decided.filter(|&(ledger, _)| sets.latest(ledger).weight_of(&self.validator) > 0 && has_news(ledger));
         for (ledger, block) in own.take(DECISIONS_SHARED_MAX) {
             replica.proof(&block).inspect(|proof| inventory.decisions().note(ledger, proof, sets));
         }
