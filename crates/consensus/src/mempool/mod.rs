@@ -45,6 +45,8 @@ const BYTES_PER_WORK: usize = 32;
 const WORK_PER_ENTRY: u64 = 16;
 /// How many validators carry a ledger's entries at once when the leader isn't one of that ledger's.
 const STAND_INS: usize = 2;
+/// A block with more entries is large enough to need no pause.
+const COUNTED_MAX: usize = 64;
 /// For how many timeouts a complaint needn't be repeated, at most.
 const RAISED_TIMEOUTS: u32 = 4;
 
@@ -522,9 +524,10 @@ impl Mempool {
         self.queue.has_work_for(ballot, essential_only, cx.now.monotonic)
     }
 
-    /// Whether a leader has any entry but accounts' pulls and what validators carry.
-    pub fn has_awaited_entry(&self) -> bool {
-        self.queue.has_awaited_entry()
+    /// How many of a leader's first entries are neither accounts' pulls nor carried by validators.
+    pub fn awaited_count(&self) -> usize {
+        let is_awaited = |it: &Admission| it.owner.is_none() || matches!(it.author, Some(Party::Operator(_)));
+        self.queue.ready().take(COUNTED_MAX).map(|queued| queued.admission).filter(is_awaited).count()
     }
 
     /// Since when the leader has left out an entry that this replica vouches for, with no excuse.

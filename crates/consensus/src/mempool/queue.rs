@@ -278,13 +278,6 @@ impl Queue {
             .any(|(&id, flow)| self.throttle.allows(id, now) && self.head_of(flow, ballot, essential_only).is_some())
     }
 
-    pub fn has_awaited_entry(&self) -> bool {
-        self.flows.iter().any(|(id, flow)| {
-            let is_operators = id.account().is_none() && !matches!(id, Flow::Unsigned(_));
-            is_operators || flow.lanes.keys().any(|(_, owner, _)| owner.is_none())
-        })
-    }
-
     /// What each waiting entry awaits.
     pub fn awaited(&self) -> impl Iterator<Item = &[Transit]> + Clone {
         self.awaiting.iter().map(|arrival| &self.entries[arrival].awaited[..])

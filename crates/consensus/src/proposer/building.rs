@@ -107,8 +107,8 @@ impl Lead {
         let pause = self.pauses_until(cx).filter(|_| has_entries);
         let work = (has_entries && pause.is_none()) || is_owed(facts, ballot, tip, frugal);
         let expiry = expiry_at(facts, app, ballot).filter(|_| !frugal);
-        let is_awaited = !has_entries || mempool.has_awaited_entry() || is_padding(facts, ballot, tip.height());
-        self.block_due(cx, facts.detector, (work, is_awaited), expiry.into_iter().chain(pause).min())
+        let awaited = if is_padding(facts, ballot, tip.height()) { usize::MAX } else { mempool.awaited_count() };
+        self.block_due(cx, facts.detector, (work, awaited), expiry.into_iter().chain(pause).min())
     }
 
     /// A faulty leader can put some voters in restricted mode and not the rest, and those refuse all blocks after one that

@@ -155,21 +155,21 @@ impl Lead {
     }
 
     /// When the next block is due: at the pace if there is `work`, and otherwise at `expiry` or to keep a promise.
-    /// It `is_awaited` unless only pulls and imports call for it.
+    /// So many batches are `awaited`, beside pulls and imports.
     pub fn block_due(
         &self,
         cx: &Context,
         detector: &FailureDetector,
-        (work, is_awaited): (bool, bool),
+        (work, awaited): (bool, usize),
         expiry: Option<Duration>,
     ) -> Option<Duration> {
         // More blocks would only wait in the queues of starved threads, until they are too old for a vote.
         let is_queued = detector.is_slowed() && self.window.is_overdue(cx.now.monotonic);
         let last =
             self.last.filter(|_| !is_queued && !self.window.is_full() && self.handing_off(cx, detector).is_none())?;
-        let paced = self.built_at + self.gap(cx, detector, is_awaited);
+        let paced = self.built_at + self.gap(cx, detector, awaited);
         let paced = self.awaited.map_or(paced, |(_, until)| paced.max(until));
-        let tail = last.more.then(|| self.built_at + self.own_beat(cx, false) + TAIL_DELAY);
+        let tail = last.more.then(|| self.built_at + self.own_beat(cx, 0) + TAIL_DELAY);
         if work || self.owes_block {
             Some(paced)
         } else {
@@ -177,22 +177,22 @@ impl Lead {
         }
     }
 
-    fn gap(&self, cx: &Context, detector: &FailureDetector, is_awaited: bool) -> Duration {
+    fn gap(&self, cx: &Context, detector: &FailureDetector, awaited: usize) -> Duration {
         let bytes = self.last.map_or(0, |last| last.bytes);
         let gap = self.tempo.gap_after(bytes, &cx.config.timing, cx.busiest, detector.ambient_delay());
-        gap.max(tempo::part_of_beat(bytes, cx.beat.max(self.own_beat(cx, is_awaited))))
+        gap.max(tempo::part_of_beat(bytes, cx.beat.max(self.own_beat(cx, awaited))))
     }
 
     /// Only a base chain has one, and only after a block with entries.
-    fn own_beat(&self, cx: &Context, is_awaited: bool) -> Duration {
-        self.tempo.own_beat(is_awaited) * u32::from(cx.is_base_chain() && self.built_at == self.worked_at)
+    fn own_beat(&self, cx: &Context, awaited: usize) -> Duration {
+        self.tempo.own_beat(awaited) * u32::from(cx.is_base_chain() && self.built_at == self.worked_at)
     }
 
     /// A long rest counts only so much, so that a rush is noticed within a few blocks.
     fn note_lull(&mut self, cx: &Context, detector: &FailureDetector) {
         // Where a shortage of CPU spaces hundreds of partitions' blocks out, they must not beat through the pauses.
         let pace_max = if cx.config.partition.is_opened() { TAIL_DELAY / 2 } else { Duration::MAX };
-        let lull = cx.now.monotonic.saturating_sub(self.worked_at + self.gap(cx, detector, false).min(pace_max));
+        let lull = cx.now.monotonic.saturating_sub(self.worked_at + self.gap(cx, detector, 0).min(pace_max));
         (self.worked_at, self.usual_lull) = (cx.now.monotonic, ((3 * self.usual_lull + lull) / 4).min(2 * TAIL_DELAY));
     }
 

@@ -30,7 +30,7 @@ const SHARED_PAUSE_TENTHS_MIN: usize = 4;
 const SENT_MAX: usize = 128;
 const POLKAS_PER_AVERAGE: u32 = 8;
 /// A base chain's beat grows by this many times its polkas' usual lateness.
-const BEAT_PER_LATENESS: u32 = 2;
+const BEAT_PER_LATENESS: u32 = 4;
 
 /// The busiest partition of this process, as its driver sees it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -97,10 +97,11 @@ impl Tempo {
         }
     }
 
-    /// A base chain's own beat, which no partner can slow. It is a round of votes for pulls, whose bookings take four anyway,
-    /// and less while a client waits for the block itself.
-    pub fn own_beat(&self, is_awaited: bool) -> Duration {
-        self.best.min(BEAT_MAX / 2) / if is_awaited { 3 } else { 1 } + BEAT_PER_LATENESS * self.usual_lateness
+    /// A base chain's own beat, which no partner can slow. It is a round of votes for pulls, whose bookings take four anyway.
+    /// It shrinks by the square root of the batches that are `awaited` for themselves, unless queues show that CPU is short.
+    pub fn own_beat(&self, awaited: usize) -> Duration {
+        let (round, late) = (self.best.min(BEAT_MAX / 2), self.usual_lateness);
+        (round.div_f64((1.0 + awaited as f64).sqrt()) + BEAT_PER_LATENESS * late).min(round + late)
     }
 
     /// The least of the last polkas by this measure, beyond a baseline. That is bounded, so that no lasting overload becomes it.

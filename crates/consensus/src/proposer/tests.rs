@@ -40,7 +40,7 @@ fn a_standing_queue_slows_the_pace_for_as_long_as_it_lasts() {
 }
 
 #[test]
-fn a_base_chains_beat_is_a_round_of_votes_or_a_third_for_a_client_and_grows_with_queues() {
+fn a_base_chains_beat_is_a_round_of_votes_and_less_for_many_clients_unless_votes_are_queued() {
     let beat_ms = |excesses_ms: &[u64]| {
         let mut tempo = Tempo::default();
         for (height, &excess) in (1..).zip(excesses_ms) {
@@ -48,10 +48,10 @@ fn a_base_chains_beat_is_a_round_of_votes_or_a_third_for_a_client_and_grows_with
             tempo.on_proposal(height, 0, now);
             tempo.on_polka(height, ROUND_TRIP, now + ROUND_TRIP + Duration::from_millis(excess));
         }
-        [false, true].map(|is_awaited| tempo.own_beat(is_awaited).as_millis())
+        [0, 15].map(|awaited| tempo.own_beat(awaited).as_millis())
     };
     let after = |usual_ms| beat_ms(&[&[10][..], &[usual_ms; 80]].concat());
-    assert_eq!([beat_ms(&[]), after(10), after(30), after(900)], [[0, 0], [100, 33], [139, 73], [199, 133]]);
+    assert_eq!([beat_ms(&[]), after(10), after(30), after(900)], [[0, 0], [100, 25], [119, 104], [149, 149]]);
     assert!(beat_ms(&[10, 10, 900])[0] < 115);
 }
 

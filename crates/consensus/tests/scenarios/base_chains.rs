@@ -36,12 +36,12 @@ fn known_height(cluster: &mut Cluster, index: usize) -> u64 {
 }
 
 #[test]
-fn its_blocks_are_a_round_of_votes_apart_unless_a_client_waits_for_one() {
+fn its_blocks_are_a_round_of_votes_apart_unless_clients_wait_for_them() {
     let (mut cluster, round_ms) = (busy_chain(), 2 * DELAY.as_millis() as u64);
     let blocks = pull_for(&mut cluster, 2_000, |_| {});
     assert!((1_000 / round_ms..=2_100 / round_ms).contains(&blocks), "{blocks}");
     let book = |cluster: &mut Cluster| {
-        if cluster.now.as_millis().is_multiple_of(10) {
+        if cluster.now.as_millis().is_multiple_of(2) {
             cluster.submit(Command::Bundle(cluster.now.as_millis() as u64));
         }
     };
