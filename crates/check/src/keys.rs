@@ -66,6 +66,8 @@ pub struct Losses {
     pub known: Vec<(Place, Legs, usize)>,
     /// When such a cancel was first sent that got no answer.
     pub doubt_ms: Option<f64>,
+    /// The legs that such cancels name.
+    pub doubted: Legs,
     /// By leg, if they are revoked singly: the times of [`Write::revoked_ms`].
     pub revoked_ms: Vec<[f64; 2]>,
     /// When a revocation was answered that ends the booking as soon as no change of suppliers is open.
@@ -161,6 +163,13 @@ impl<'h> Write<'h> {
     pub fn may_have_lost(&self, hold: &Hold, by_ms: f64) -> bool {
         let [may_ms, _] = self.leg_revoked_ms(hold.leg);
         may_ms.is_finite() && may_ms <= by_ms
+    }
+
+    /// The same, or a cancel or an amendment of that leg which got no answer.
+    pub fn may_have_let_go(&self, hold: &Hold, by_ms: f64) -> bool {
+        let cancelled_ms = self.losses.as_ref().and_then(|losses| losses.doubt_ms.filter(|_| losses.doubted.has(hold)));
+        let first_ms = self.moved_unseen_ms(hold.leg).min(cancelled_ms.unwrap_or(f64::INFINITY));
+        self.may_have_lost(hold, by_ms) || (first_ms.is_finite() && first_ms <= by_ms)
     }
 
     /// See [`Losses::doomed_ms`].

@@ -42,6 +42,7 @@ pub fn mark(writes: &mut [Write], report: &mut Report) {
         let left = all.0 & !losses.as_ref().map_or(0, |losses| losses.by(place).0);
         if is_unresolved {
             let losses = losses.get_or_insert_default();
+            losses.doubted.0 |= named.0;
             losses.doubt_ms = Some(losses.doubt_ms.map_or(sent_ms, |earlier| earlier.min(sent_ms)));
         } else if effect == "released" {
             report.require(Promise::BookingLifecycle, named.0 & left != 0 && named.0 & !all.0 == 0, line, || {

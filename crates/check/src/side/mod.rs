@@ -369,7 +369,7 @@ impl<'a> Side<'a> {
         for unit in (units & &self.pool_states[&pool].held).into_iter().flat_map(|unit| [unit; 2]) {
             let Some(&holder) = self.holders.get(&(pool, unit)) else { continue };
             let hold = self.holds(holder).find(|hold| hold.pool == pool && hold.units.contains(&(unit as u16)));
-            if let Some(hold) = hold.filter(|hold| self.writes[holder].may_have_lost(hold, self.window.latest_ms)) {
+            if let Some(hold) = hold.filter(|hold| self.writes[holder].may_have_let_go(hold, self.window.latest_ms)) {
                 self.give_up(holder, Legs::of([hold.leg as u64].into_iter()), None);
             } else if may_have_ended(&self.fates[holder], self.place, self.window.latest_ms) {
                 self.replay.evidence.entry(holder).or_default().ended_by = Some((self.place, self.line));

@@ -208,6 +208,19 @@ fn an_intent_lasts_for_half_a_minute_to_an_hour_and_outlasts_no_deadline() {
 }
 
 #[test]
+fn a_cancel_or_an_amendment_of_one_leg_that_got_no_answer_may_have_freed_that_leg_and_no_other() {
+    let op = json!({"op": "amend", "key": "m", "ledger": "rail", "partition": JOINT, "account": "tours", "booking": "a",
+        "leg": 1, "reason": "x", "to": {"pools": ["seat"], "units": [3]}});
+    let cancel = with(about("cancel", "a", 2, ""), json!({"op": {"legs": [1]}}));
+    for unanswered in [committed(op, 2, json!({})), cancel].map(pending) {
+        let end = about("cancel", "a", 6, "released");
+        passes(&after_trip(&[unanswered.clone(), book("c", 5, &[1], &[0]), end.clone()]));
+        breaks(Promise::HeldOnce, &after_trip(&[unanswered.clone(), book("c", 5, &[0], &[1]), end.clone()]));
+        breaks(Promise::HeldOnce, &after_trip(&[book("c", 5, &[1], &[0]), unanswered, end]));
+    }
+}
+
+#[test]
 fn a_removed_accounts_keys_linger_only_where_it_changes_a_trip_and_book_nothing() {
     let removal = order("admit_account", 2, json!({"pools": [], "account": "tours", "identities": []}));
     let signed = |line| with(line, json!({"account": "tours", "signer": "old"}));
