@@ -136,6 +136,8 @@ pub const HOLD: Duration = ms(300);
 
 /// How long after a block with entries an empty one keeps the promise of more.
 pub const TAIL_DELAY: Duration = ms(100);
+/// The longest round of votes for which a base chain lets pulls gather. Queues can add half as much.
+pub const GATHERING_MAX: Duration = ms(100);
 /// Polkas are measured against the best of the last one or two such windows, and that may be this much later than the
 /// genesis's round trips at most.
 pub const BASELINE_WINDOW: Duration = ms(5_000);

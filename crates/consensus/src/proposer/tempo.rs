@@ -10,7 +10,7 @@ use chimera_types::Height;
 
 use crate::Timing;
 use crate::durations::{
-    BASELINE_MAX, BASELINE_WINDOW, BEAT_MAX, GIVING_WAY_MAX, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED,
+    BASELINE_MAX, BASELINE_WINDOW, GATHERING_MAX, GIVING_WAY_MAX, QUEUE_IGNORED, QUEUE_LIFETIME, SHARED_QUEUE_IGNORED,
 };
 
 const POLKAS_PER_MEASURE: usize = 4;
@@ -91,7 +91,7 @@ impl Tempo {
             self.baselines.0[1] = Some(self.baselines.0[1].map_or(excess, |least| least.min(excess)));
             let least = self.baselines.0.into_iter().flatten().fold(excess, Duration::min);
             // One lost packet counts only so much.
-            let late = (excess - least).min(BEAT_MAX / 4);
+            let late = (excess - least).min(GATHERING_MAX / 2);
             self.best = round_trip + least;
             self.usual_lateness = (self.usual_lateness * (POLKAS_PER_AVERAGE - 1) + late) / POLKAS_PER_AVERAGE;
         }
@@ -100,7 +100,7 @@ impl Tempo {
     /// A base chain's own beat, which no partner can slow. It is a round of votes for pulls, whose bookings take four anyway.
     /// It shrinks by the square root of the batches that are `awaited` for themselves, unless queues show that CPU is short.
     pub fn own_beat(&self, awaited: usize) -> Duration {
-        let (round, late) = (self.best.min(BEAT_MAX / 2), self.usual_lateness);
+        let (round, late) = (self.best.min(GATHERING_MAX), self.usual_lateness);
         (round.div_f64((1.0 + awaited as f64).sqrt()) + BEAT_PER_LATENESS * late).min(round + late)
     }
 
