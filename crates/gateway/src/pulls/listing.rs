@@ -24,9 +24,9 @@ impl PullTask {
         let (since, now) = (pulling.begun, Instant::now());
         let asker = match pulling.is_thorough {
             true => Asker::LateBooking,
-            false => Asker::Booking((pulling.rounds <= SAMPLING_ROUNDS).then_some(home)),
+            false => Asker::Booking { samples: pulling.rounds <= SAMPLING_ROUNDS },
         };
-        Demand { since, now, wall_ms: context.wall_ms, asker }
+        Demand { since, now, wall_ms: context.wall_ms, home, asker }
     }
 
     /// Finds the booking's shared pools, and makes their holders the round's only other sources. Returns the new ones that

@@ -13,11 +13,9 @@ use chimera_types::{Height, LedgerId, PartitionId};
 use parking_lot::Mutex;
 
 use super::sender::DARK_AFTER_MS;
-use crate::shared::{Atlas, FEW, Shared, Standing};
+use crate::shared::{Atlas, FEW, RoundPlan, Shared, Standing};
 use crate::view::Context;
 
-/// A round costs each of its holders some microseconds, so the next waits a millisecond for every ten.
-const HOLDERS_PER_MS: u64 = 10;
 /// So often a round sees whether only a few holders have yet to answer. It then ends, and requests visit those.
 const STRAGGLER_MS: u64 = 500;
 
@@ -119,8 +117,8 @@ impl Mapper {
         self.wants_round = atlas.lock().wants_round();
         if self.wants_round && now_ms >= self.next_round_ms {
             let (began, is_done) = (Instant::now(), Arc::<AtomicBool>::default());
-            let (pools, holders) = atlas.lock().begin_round(began);
-            (self.wants_round, self.next_round_ms) = (false, now_ms + holders.len() as u64 / HOLDERS_PER_MS);
+            let RoundPlan { pools, holders, interval_ms } = atlas.lock().begin_round(began);
+            (self.wants_round, self.next_round_ms) = (false, now_ms + interval_ms - context.wall_ms % interval_ms);
             let (flag, bell, base) = (is_done.clone(), node.clone(), context.partition);
             let confirmation = node.confirm_by(Some(ledger), holders, move || {
                 flag.store(true, SeqCst);

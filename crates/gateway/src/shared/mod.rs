@@ -29,7 +29,7 @@ use tokio::sync::broadcast;
 use self::appeals::Appeals;
 pub use self::appeals::{Claim, Ruling};
 use self::atlas::Atlases;
-pub use self::atlas::{Asker, Atlas, BaseChain, Demand, FEW, Gap, Shortlist, Standing};
+pub use self::atlas::{Asker, Atlas, BaseChain, Demand, FEW, Gap, RoundPlan, Shortlist, Standing};
 pub use self::authority::Authority;
 use self::breadth::Seats;
 use self::charters::Charters;

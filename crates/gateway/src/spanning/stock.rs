@@ -142,7 +142,13 @@ impl Site {
             !holder.is_opened() || (view.network.knows(holder) && app.has_introduced(account, holder))
         };
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let demand = Demand { since: self.since, now: Instant::now(), wall_ms, asker: Asker::Check(consistency) };
+        let demand = Demand {
+            since: self.since,
+            now: Instant::now(),
+            wall_ms,
+            home: self.home,
+            asker: Asker::Check(consistency),
+        };
         let mut gaps = BTreeMap::new();
         for (digest, PoolView { rules, .. }) in pools.iter().filter(|_| view.ledgers().len() == 1) {
             let Shortlist { holders: all, gap } = match rules.max_per_account {

@@ -32,6 +32,12 @@ use self::watch::{Watch, Word};
 const WATCH_LIFE: Duration = Duration::from_secs(30);
 /// So a crowd that has waited for long can't make its wait longer still.
 const TURN_INTERVAL: Duration = Duration::from_millis(100);
+/// A round costs each of its holders some microseconds, so the next waits a millisecond for so many.
+const HOLDERS_PER_MS: usize = 10;
+/// It also sets refusals off, which take a block in each of their partitions. Rounds that are further apart fill those blocks,
+/// and leave the validators to other bookings.
+const MS_PER_HOME: usize = 3;
+const LUMP_MAX_MS: usize = 256;
 
 #[derive(Default)]
 pub struct Atlases {
@@ -57,6 +63,8 @@ pub struct Atlas {
     overdue: BTreeSet<(u64, PartitionId)>,
     /// The pools that wait for the next round.
     wanted: BTreeSet<PoolDigest>,
+    /// The partitions of the bookings that do.
+    homes: BTreeSet<PartitionId>,
     swept: Option<Instant>,
     /// When a booking last got its turn to visit all holders that are in doubt.
     last_turn: Option<Instant>,
@@ -70,6 +78,14 @@ struct Holder {
     due: BTreeSet<PoolDigest>,
     /// There is none while it can't vouch for its state.
     standing: Option<Standing>,
+}
+
+pub struct RoundPlan {
+    /// Those that it serves.
+    pub pools: BTreeSet<PoolDigest>,
+    pub holders: Vec<PartitionId>,
+    /// The next begins at a multiple of this by the clock, so that several gateways' refusals share their blocks.
+    pub interval_ms: u64,
 }
 
 /// On the base chain's thread.
@@ -149,7 +165,10 @@ impl Atlas {
     pub fn gap(&mut self, pool: &PoolDigest, demand: Demand, base: &impl BaseChain) -> Option<Gap> {
         let watch = self.watches.get_mut(pool).expect("it is watched");
         if demand.needs_round() && Some(demand.since) > watch.confirmed {
-            self.wanted.extend((Some(demand.since) > watch.asked).then_some(*pool));
+            if Some(demand.since) > watch.asked {
+                self.wanted.insert(*pool);
+                self.homes.extend((!matches!(demand.asker, Asker::Check(_))).then_some(demand.home));
+            }
             return Some(Gap::Unconfirmed);
         }
         let standing = |holder| self.holders.get(&holder)?.standing;
@@ -157,7 +176,7 @@ impl Atlas {
             Some(None) => return Some(Gap::Unsurveyed),
             survey => survey.flatten().map_or(0, |survey| survey.unsettled.len()),
         };
-        let is_in_flux = matches!(demand.asker, Asker::Booking(_))
+        let is_in_flux = matches!(demand.asker, Asker::Booking { .. })
             && unsettled + watch.in_doubt((FEW + 1, true), base, standing).len() > FEW;
         // A round also has the replicas fetch what they lack.
         self.wanted.extend((is_in_flux && watch.asked <= watch.confirmed).then_some(*pool));
@@ -183,7 +202,7 @@ impl Atlas {
             }
         }
         let (first, most) = match demand.asker {
-            Asker::Booking(Some(first)) => (first, FEW),
+            Asker::Booking { samples: true } => (demand.home, FEW),
             _ => (PartitionId::MIN, usize::MAX),
         };
         all.extend(watch.stocked.range(first..).chain(watch.stocked.range(..first)).take(most));
@@ -217,8 +236,8 @@ impl Atlas {
         !self.wanted.is_empty()
     }
 
-    /// Returns the pools that it serves, and the holders to confirm. Their reads must begin after `now`.
-    pub fn begin_round(&mut self, now: Instant) -> (BTreeSet<PoolDigest>, Vec<PartitionId>) {
+    /// Its reads must begin after `now`.
+    pub fn begin_round(&mut self, now: Instant) -> RoundPlan {
         let (pools, mut holders) = (std::mem::take(&mut self.wanted), Vec::new());
         for pool in &pools {
             if let Some(watch) = self.watches.get_mut(pool) {
@@ -226,7 +245,9 @@ impl Atlas {
                 holders.extend(watch.reporting());
             }
         }
-        (pools, ascending(holders.into_iter()))
+        let (holders, homes) = (ascending(holders.into_iter()), std::mem::take(&mut self.homes).len());
+        let cost_ms = (holders.len() / HOLDERS_PER_MS).max((homes * MS_PER_HOME).min(LUMP_MAX_MS));
+        RoundPlan { pools, holders, interval_ms: cost_ms.next_power_of_two() as u64 }
     }
 
     /// `heights` include all that the ledger had decided in those holders when the round `began`. Any other gave no answer.

@@ -53,6 +53,8 @@ pub struct Demand {
     pub since: Instant,
     pub now: Instant,
     pub wall_ms: u64,
+    /// The partition that it books in.
+    pub home: PartitionId,
     pub asker: Asker,
 }
 
@@ -60,9 +62,9 @@ pub struct Demand {
 pub enum Asker {
     /// It counts all free units.
     Check(Consistency),
-    /// It would rather wait than visit many holders that are about to settle. If it names a holder, it tries only a few of
-    /// those that have units, from that one on.
-    Booking(Option<PartitionId>),
+    /// It would rather wait than visit many holders that are about to settle. If it `samples`, it tries only a few of those
+    /// that have units.
+    Booking { samples: bool },
     /// It has waited long enough and has had its turn, so it deals with each holder that is in doubt by itself.
     LateBooking,
 }

@@ -69,19 +69,21 @@ impl BaseChain for Base {
 }
 
 const AT_REST: Standing = Standing { height: 1, received: 0, first_overdue_ms: None, is_joint: true };
+const BOOKING: Asker = Asker::Booking { samples: false };
 const WALL_MS: u64 = 1_000;
 
 struct Gateway {
     atlas: Atlas,
     base: Base,
     now: Instant,
+    home: PartitionId,
 }
 
 impl Gateway {
     /// It watches the room, whose holders are all bare.
     fn new(count: usize, is_stranger: bool) -> Gateway {
         let base = Base { holders: (0..count).map(holder).collect(), is_stranger, ..Base::default() };
-        let mut gateway = Gateway { atlas: Atlas::default(), base, now: Instant::now() };
+        let mut gateway = Gateway { atlas: Atlas::default(), base, now: Instant::now(), home: holder(15) };
         for asked in gateway.atlas.watch(room(), &gateway.base, gateway.now).unwrap() {
             gateway.atlas.report((asked, Some(AT_REST)), None::<std::iter::Empty<_>>, |_| (Shelf::Bare, 0));
         }
@@ -98,7 +100,7 @@ impl Gateway {
     }
 
     fn list(&mut self, since: Instant, asker: Asker) -> (Vec<usize>, Option<Gap>) {
-        let demand = Demand { since, now: self.now, wall_ms: WALL_MS, asker };
+        let demand = Demand { since, now: self.now, wall_ms: WALL_MS, home: self.home, asker };
         self.atlas.watch(room(), &self.base, self.now).unwrap();
         let Shortlist { holders, gap } = self.atlas.shortlist(&room(), demand, &self.base);
         (holders.iter().map(|one| self.base.holders.binary_search(one).unwrap()).collect(), gap)
@@ -107,7 +109,7 @@ impl Gateway {
     /// A whole round, in which each holder has this height, or gives no answer.
     fn round(&mut self, height: impl Fn(PartitionId) -> Option<Height>) {
         let began = self.tick();
-        let (pools, holders) = self.atlas.begin_round(began);
+        let RoundPlan { pools, holders, .. } = self.atlas.begin_round(began);
         let heights = holders.into_iter().filter_map(|one| Some((one, height(one)?))).collect();
         self.atlas.end_round(began, &pools, &heights);
     }
@@ -115,9 +117,9 @@ impl Gateway {
     /// What a new booking is told after its round.
     fn book(&mut self) -> (Vec<usize>, Option<Gap>) {
         let since = self.tick();
-        assert_eq!(self.list(since, Asker::Booking(None)).1, Some(Gap::Unconfirmed));
+        assert_eq!(self.list(since, BOOKING).1, Some(Gap::Unconfirmed));
         self.round(|_| Some(1));
-        self.list(since, Asker::Booking(None))
+        self.list(since, BOOKING)
     }
 }
 
@@ -131,17 +133,33 @@ fn a_pool_with_few_holders_is_not_watched() {
 fn a_round_serves_all_bookings_that_came_before_it_and_no_other() {
     let mut gateway = Gateway::new(20, false);
     let [first, second] = [gateway.tick(), gateway.tick()];
-    assert_eq!(gateway.list(first, Asker::Booking(None)), (vec![], Some(Gap::Unconfirmed)));
+    assert_eq!(gateway.list(first, BOOKING), (vec![], Some(Gap::Unconfirmed)));
     let began = gateway.tick();
-    let (pools, holders) = gateway.atlas.begin_round(began);
-    gateway.list(second, Asker::Booking(None));
+    let RoundPlan { pools, holders, .. } = gateway.atlas.begin_round(began);
+    gateway.list(second, BOOKING);
     assert!(!gateway.atlas.wants_round());
     let later = gateway.tick();
     gateway.atlas.end_round(began, &pools, &holders.into_iter().map(|one| (one, 1)).collect());
-    let gaps = [first, second, later].map(|since| gateway.list(since, Asker::Booking(None)).1);
+    let gaps = [first, second, later].map(|since| gateway.list(since, BOOKING).1);
     assert_eq!(gaps, [None, None, Some(Gap::Unconfirmed)]);
     assert!(gateway.atlas.wants_round());
     assert_eq!(gateway.list(later, Asker::Check(Consistency::Local)), (vec![], None));
+}
+
+#[test]
+fn the_more_partitions_a_round_has_refusals_for_the_later_is_the_next() {
+    let mut gateway = Gateway::new(20, false);
+    let intervals = [(1, BOOKING), (10, BOOKING), (300, BOOKING), (300, Asker::Check(Consistency::Latest))].map(
+        |(homes, asker)| {
+            let since = gateway.tick();
+            for number in 0..300 {
+                gateway.home = holder(number % homes);
+                gateway.list(since, asker);
+            }
+            gateway.atlas.begin_round(since).interval_ms
+        },
+    );
+    assert_eq!(intervals, [4, 32, 256, 2]);
 }
 
 #[test]
@@ -160,12 +178,12 @@ fn a_holder_is_visited_if_it_is_silent_or_ahead_of_its_report_or_has_an_overdue_
     gateway.report(4, Standing { first_overdue_ms: Some(WALL_MS + 1), ..AT_REST }, (Shelf::Bare, 0));
     gateway.atlas.withdraw(holder(5));
     let since = gateway.tick();
-    gateway.list(since, Asker::Booking(None));
+    gateway.list(since, BOOKING);
     gateway.round(|one| (one != holder(1)).then_some(1 + Height::from(one == holder(2))));
-    assert_eq!(gateway.list(since, Asker::Booking(None)), (vec![1, 2, 3, 5], None));
+    assert_eq!(gateway.list(since, BOOKING), (vec![1, 2, 3, 5], None));
     // The one that has come back was in no round.
     [2, 3, 5].into_iter().for_each(|one| gateway.report(one, Standing { height: 2, ..AT_REST }, (Shelf::Bare, 0)));
-    assert_eq!(gateway.list(since, Asker::Booking(None)), (vec![1, 5], None));
+    assert_eq!(gateway.list(since, BOOKING), (vec![1, 5], None));
 }
 
 #[test]
@@ -186,7 +204,7 @@ fn a_booking_first_tries_a_few_of_many_stocked_holders() {
     (0..20).for_each(|one| gateway.report(one, AT_REST, (Shelf::Stocked, 0)));
     let since = gateway.now;
     assert_eq!(gateway.book(), (Vec::from_iter(0..20), None));
-    let sample = gateway.list(since, Asker::Booking(Some(holder(15))));
+    let sample = gateway.list(since, Asker::Booking { samples: true });
     assert_eq!(sample, (vec![0, 1, 2, 15, 16, 17, 18, 19], Some(Gap::Sampled)));
 }
 
@@ -200,14 +218,14 @@ fn one_survey_serves_the_bookings_that_came_before_it_until_units_leave_the_base
     let asked = gateway.tick();
     gateway.base.surveys.extend((0..20).map(|one| (holder(one), (asked, Shelf::Bare))));
     gateway.base.surveys.insert(holder(7), (asked, Shelf::Stocked));
-    assert_eq!(gateway.list(since, Asker::Booking(None)), (vec![7], None));
+    assert_eq!(gateway.list(since, BOOKING), (vec![7], None));
     gateway.base.questions.take();
     gateway.tick();
-    assert_eq!((gateway.list(since, Asker::Booking(None)), gateway.base.questions.take()), ((vec![7], None), 0));
+    assert_eq!((gateway.list(since, BOOKING), gateway.base.questions.take()), ((vec![7], None), 0));
 
     gateway.base.surveys.insert(holder(9), (asked, Shelf::Unsettled));
     gateway.atlas.note_base(Some(&stir()), gateway.now);
-    assert_eq!(gateway.list(since, Asker::Booking(None)), (vec![7, 9], None));
+    assert_eq!(gateway.list(since, BOOKING), (vec![7, 9], None));
     assert_eq!(gateway.book(), (vec![], Some(Gap::Unsurveyed)));
 }
 
@@ -275,7 +293,7 @@ fn a_room_is_passed_over_only_if_it_was_booked_at_some_time_since_the_request() 
                 }
                 7 if roll(3) == 0 => (since, was_booked) = (now, is_booked),
                 8 if round.is_none() => {
-                    let (pools, all) = gateway.atlas.begin_round(now);
+                    let RoundPlan { pools, holders: all, .. } = gateway.atlas.begin_round(now);
                     let height = |at: usize| chains.get(at).map_or(1, |chain| chain.len() as Height - 1);
                     round = Some((now, pools, BTreeMap::from_iter(all.into_iter().zip((0..).map(height)))));
                 }
@@ -284,7 +302,7 @@ fn a_room_is_passed_over_only_if_it_was_booked_at_some_time_since_the_request() 
                 }
                 _ => {}
             }
-            let (listed, gap) = gateway.list(since, Asker::Booking(None));
+            let (listed, gap) = gateway.list(since, BOOKING);
             if let (Some(&(to, true)), None) = (on_base[..base_seen].last(), gap)
                 && !listed.contains(&to)
             {
