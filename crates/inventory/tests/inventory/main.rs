@@ -66,6 +66,7 @@ mod retired_evidence;
 mod revoking_legs;
 mod rewinding;
 mod room;
+mod shelves;
 mod stalls;
 mod star;
 mod statements;

@@ -136,7 +136,7 @@ fn header_at(chain: &Chain, height: Height) -> &Header {
     chain.blocks.values().map(|block| &block.header).find(|header| header.draft.height == height).unwrap()
 }
 
-fn tip(chain: &Chain) -> Height {
+pub fn tip(chain: &Chain) -> Height {
     chain.height(&chain.tips[&HOTEL])
 }
 
