@@ -91,7 +91,9 @@ impl Openings {
                 outbox.send(BTreeSet::from_iter(asked), Message::FetchOpening(present.id));
             }
         }
-        self.next_at = cx.now.monotonic + patience * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2;
+        // The patience of one slow moment must not be multiplied into minutes.
+        let longest = patience.max(cx.config.timing.timeout * (1 << DOUBLINGS_MAX));
+        self.next_at = cx.now.monotonic + longest.min(patience * (1 << self.attempts.min(DOUBLINGS_MAX + 1)) / 2);
         self.attempts = self.attempts.saturating_add(1);
     }
 
@@ -236,4 +238,28 @@ pub(crate) fn follow_lineage(
         outbox.send([from], question);
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use chimera_types::{Network, PartitionId};
+
+    use super::*;
+    use crate::fakes;
+    use crate::testing::{A, B, NETWORK, context, secret};
+
+    #[test]
+    fn a_slow_moment_does_not_put_the_next_question_for_an_opening_off_by_minutes() {
+        let mut genesis = NETWORK.genesis().clone();
+        genesis.partitions.pop();
+        let (network, id) = (Network::with_scheme(genesis, NETWORK.scheme()).unwrap(), PartitionId::opened(&[A, B], 0));
+        let mut cx = Context::new(fakes::config(&network, id.unwrap(), secret(9), "here"), context(9).now);
+        let mut openings = Openings::default();
+        let pauses = [1, 1, 1, 1, 1, 1, 20, 40].map(|slowness| {
+            openings.on_tick(&cx, &mut Outbox::default(), cx.config.timing.timeout * slowness);
+            let next = openings.deadline(&cx).unwrap();
+            (next - std::mem::replace(&mut cx.now.monotonic, next)).as_millis()
+        });
+        assert_eq!(pauses, [250, 500, 1_000, 2_000, 4_000, 8_000, 10_000, 20_000]);
+    }
 }
