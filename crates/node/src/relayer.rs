@@ -395,6 +395,10 @@ impl Relayer {
         A: Application + Borrow<Inventory>,
         D: Disk,
     {
+        // A ledger that has approved an abandoned addition keeps a channel to that number, which others may have taken.
+        if !replica.sets().ledgers().contains(&parcel.ledger()) {
+            return true;
+        }
         let set = replica.sets().latest(parcel.ledger());
         let next = set.id.next();
         match &parcel.0 {
