@@ -79,6 +79,9 @@ fn a_region_whose_collector_is_dead_is_shown_the_opening_unasked() {
     // Validator 1 is the only one of its ledger in the region of 4 and 7.
     let mut cluster = Cluster::unopened(0..4, 4..8);
     cluster.losing = Some(|_, _| true);
+    cluster.run(50);
+    // They would still answer the questions so far.
+    (0..4).for_each(|index| cluster.start(index));
     begin(&mut cluster, (A, 0), 0..4, Standing::Ready);
     cluster.run(10);
     cluster.kill(1);
