@@ -55,7 +55,7 @@ These are milliseconds through each interface, by the rows of `benchmarks/featur
 
 ## What the simulator showed
 
-Two things appeared after its week had passed. A give-up by digest names no pools, so its key is kept for only a week, and the decision's limit then refuses a repeat. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.
+Two things appeared after its week had passed. A give-up by digest names no pools, so its key was kept for only a week. It now stays, as that of a booking with an unknown pool does, since a key must have one result. And an intent's key can be pruned before its finish's. A repeat then opens nothing, and goes on to the outcomes that remain.
 
 It also found a bug. A gateway that lacked an account's key for a while had a finish without its intent, and showed it in the operator's feed as the booking's state once more.
 

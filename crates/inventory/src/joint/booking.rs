@@ -134,6 +134,8 @@ impl Market<'_> {
             }
             Body::GiveUp(_) => {
                 answer.verdict = Verdict::refused(Reason::GivenUp);
+                // Nothing says which pools the booking names, so its key stays for ever.
+                answer.others.push((self.ledgers[0], Var(UNKNOWN_POOL.into())));
                 (Role::Booking, None)
             }
             Body::Intent(intent) => (self.intend(permissions, (subject.key, intent), answer), None),

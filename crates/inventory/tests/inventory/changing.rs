@@ -144,6 +144,16 @@ fn a_decision_that_is_given_up_or_late_or_of_another_change_books_nothing() {
     assert_eq!((world.main().state("a"), booked(&mut world)), (BookingState::Booked, ["0", "0"].map(String::from)));
 }
 
+#[test]
+fn a_decision_that_another_gateway_has_given_up_stays_so() {
+    let (mut world, request) = (world_with_trip(trip("a", 1)), swap("b", "a"));
+    world.stock("air", "past", "0-9", "air");
+    give_up(&mut world, &request);
+    retire(&mut world, "air", "past");
+    (0..3).for_each(|_| wait(world.chain("air"), RETENTION_MS));
+    assert_eq!(decide(&mut world, &request, u64::MAX).reason, Some(Reason::GivenUp));
+}
+
 fn mark(leg: u8, ledger: &str) -> Value {
     json!({"op": "amend", "key": "mark", "ledger": ledger, "partition": "hotel+rail", "account": ACCOUNT,
         "booking": "a", "leg": leg, "mark": "used", "reason": "seen"})
