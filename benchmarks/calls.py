@@ -194,6 +194,12 @@ class Calls:
             [write(op, ledger="hotel", pools=self.pools("hotel", pools), **fields)], bool, self.operators["hotel"]
         )
 
+    def count(self, pools: int, units: int) -> Call:
+        """The pools have 40 units each, in a shared partition."""
+        names = self.prepare(self.control("set_rules", pools, rules={"shared": True}).ops[0])["pools"]
+        count = write("set_capacity", ledger="hotel", pools=names, units=units, version=1)
+        return Call([count], bool, self.operators["hotel"])
+
     def reopen(self, pools: int) -> Call:
         close = self.prepare(self.control("close", pools, units="1-5").ops[0])
         return Call([write("reopen", ledger="hotel", pools=close["pools"])], bool, self.operators["hotel"])

@@ -84,6 +84,26 @@ fn the_end_of_one_outages_news_does_not_count_for_the_next() {
 }
 
 #[test]
+fn counts_take_no_solo_blocks_and_the_last_holds_after_the_merge() {
+    let mut world = ten_rooms();
+    set_rules(&mut world, &["room"], json!({"shared": true}));
+    ["a", "b"].into_iter().for_each(|key| _ = world.send(trip(key, 1)));
+    stay_solo_for_long(&mut world);
+    carry_alone(&mut world);
+    for (version, units) in [5, 0, 7, 1].into_iter().enumerate() {
+        world.order(json!({"op": "set_capacity", "key": version.to_string(), "ledger": "hotel", "pools": ["room"],
+            "units": units, "version": version}));
+    }
+    assert_eq!(world.imports(HOTEL, "hotel", "hotel+rail"), []);
+    merge(&mut world);
+    world.order(amend("cancel", "c", "a"));
+    assert_eq!(world.order(trip("t", 1)).reason, Some(Reason::Busy));
+    world.carry();
+    assert_eq!(world.main().pool(HOTEL, "room"), ["", "1", ""]);
+    assert_eq!(world.chain("hotel").pool(HOTEL, "room"), ["", "", ""]);
+}
+
+#[test]
 fn a_pool_that_is_shared_meanwhile_comes_home() {
     let mut world = ten_rooms();
     stay_solo_for_long(&mut world);
