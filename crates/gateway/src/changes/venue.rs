@@ -54,9 +54,16 @@ pub async fn make_sure(steps: &Steps, (venue, key): (Venue, &Key), kind: WriteKi
 /// The error that the decision would get in place of an outcome.
 fn obstacle(view: ReadView, venue: Venue, key: &Key) -> Option<OpError> {
     let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref()?);
+    // Such keys are about to go, and only the ledger's base chain tells that from a suspension.
+    let is_parting = |&ledger: &_| {
+        app.read_account(ledger, account).is_some_and(|own| own.suspended)
+            && (view.shared.health.is_turned_away_from(view.network.base_chain(ledger))
+                || !view.shared.own_ledgers.all().contains(&ledger))
+    };
     match app.is_key_of(account, key, venue.operation) {
         _ if view.refuses_account() => Some(errors::key_not_accepted()),
         Some(is_own) => (!is_own).then(OpError::key_reused),
+        None if view.ledgers().iter().any(is_parting) => Some(errors::key_not_accepted()),
         None if app.is_account_full(account) => Some(errors::account_full()),
         None => app.lacks_overlap().then(errors::lacks_overlap),
     }

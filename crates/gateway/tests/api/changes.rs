@@ -98,6 +98,27 @@ fn no_change_begins_while_its_new_partition_is_dark_or_has_removed_the_account()
 }
 
 #[test]
+fn no_change_begins_where_a_removed_account_keeps_its_keys_only_for_an_earlier_one() {
+    let cluster = cluster_with_stay();
+    for (token, ledger, pool) in [(HOTEL, "hotel", "room"), (RAIL, "rail", "seat")] {
+        let stock =
+            json!({"op": "stock", "key": "more", "ledger": ledger, "pool": pool, "units": "1-9", "partition": SHARED});
+        cluster.commit(token, &stock);
+    }
+    let into_bundle = |key: &str, kept: &[u8]| {
+        let mut legs = Vec::from_iter(kept.iter().map(|leg| json!({"ledger": "hotel", "keep": leg})));
+        legs.extend(bundle(key)["legs"].as_array().unwrap().clone());
+        with(swap(key, 1), json!({"legs": legs}))
+    };
+    cluster.commit(ACCOUNT, &into_bundle("first", &[0]));
+    cluster.commit(RAIL, &removal("rail"));
+    let alone = json!({"op": "read_booking", "partition": "rail", "booking": "none"});
+    eventually("the gateway has heard of it", || or_null(&cluster.send(&alone), "/error/code") == "unauthorized");
+    assert_eq!(at(&cluster.send(&into_bundle("second", &[])), "/error/code"), "unauthorized");
+    assert_eq!(intents(&cluster, "gateway"), ["open", "confirmed"]);
+}
+
+#[test]
 fn an_account_that_is_removed_during_a_change_finishes_it_and_can_do_nothing_else() {
     let mut cluster = cluster_with_stay();
     open_intent(&mut cluster);
