@@ -81,6 +81,10 @@ impl Units {
         Units::lowest_of(self.0.iter().copied(), count)
     }
 
+    pub fn highest(&self, count: usize) -> Units {
+        self.without(&self.lowest(self.len().saturating_sub(count)))
+    }
+
     /// The lowest `count` units of runs that are ascending and apart.
     #[inline]
     pub fn lowest_of(mut runs: impl Iterator<Item = Run>, mut count: usize) -> Units {

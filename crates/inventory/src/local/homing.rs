@@ -2,7 +2,7 @@
 //!
 //! Those that were [pulled](crate::policy::pulled) go once they have been idle for some seconds. In a side that
 //! [has left](crate::state::partners) all units count as pulled, also closed ones and those of pools that aren't shared.
-//! All those of a pool that [owes units](crate::state::debts) go as soon as they can.
+//! Of a pool that [owes units](crate::state::debts), as many as that go as soon as they can.
 //!
 //! In a long outage all go, and so do the unused parts of caps. Each pull would take a solo block, and those are limited,
 //! since the partner must execute them all to merge. No bundle can use the units here meanwhile.
@@ -99,18 +99,19 @@ impl Side {
         work as u64
     }
 
-    /// Returns the work. The pool's debt may have been paid meanwhile.
+    /// Returns the work. Other holders may pay the same debt, and what is too much then stays on the base chain.
     fn return_free_units(&mut self, pool: u32) -> usize {
-        if !self.owes_units(pool) || self.summary.v2.withheld.contains(&pool) {
+        let owed = self.count_of(pool).map_or(0, |count| count.owed as usize);
+        if owed == 0 || self.summary.v2.withheld.contains(&pool) {
             return 0;
         }
         let (releases, _) = self.pools.releases(pool, self.summary.unsettled_above(0).unwrap_or(self.block_start));
         let (free, released) = (self.pools.free(pool).to_units(), releases.into_iter().map(|(_, run)| run).collect());
         let ready = free.without(&released);
-        if ready != free {
+        if ready.len() < owed.min(free.len()) {
             self.summary.returns.await_verdict(pool);
         }
-        let claims = self.send_home(pool, ready);
+        let claims = self.send_home(pool, ready.highest(owed));
         let PulledUnits { all, look } = self.summary.pulled.take(pool);
         self.keep_pulled(pool, &all, look);
         free.runs().len() + released.runs().len() + claims * CLAIM_WORK

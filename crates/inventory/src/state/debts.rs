@@ -1,7 +1,7 @@
 //! A pool with a [count](chimera_ops::Capacity) *owes* the units that it has beyond that.
 //!
 //! Only the base chain knows how many a pool has, and it can withdraw only its own free ones. So while any are owed no
-//! partition sells the pool, holders [return](crate::local::homing) its free units, and the base chain withdraws those as they
+//! partition sells the pool, holders [return](crate::local::homing) that many free ones, and the base chain withdraws those as they
 //! come. It tells the holders of each change in the debt, and its channels keep that news ahead of any unit that they may sell.
 
 use std::collections::BTreeSet;
@@ -47,7 +47,7 @@ impl Side {
         let surplus = self.pools.issued_count(pool).saturating_sub(count as usize);
         if surplus > 0 {
             let free = self.pools.free(pool).to_units();
-            let units = free.without(&free.lowest(free.len().saturating_sub(surplus)));
+            let units = free.highest(surplus);
             self.pools.work += (free.runs().len() / RUNS_PER_WORK) as u64;
             self.pools.change(pool, Change::Leave, &units);
             self.summary.matched.extend((!units.is_empty()).then(|| (pool, Change::Leave, units.clone())));

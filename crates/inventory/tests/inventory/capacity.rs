@@ -59,7 +59,7 @@ fn a_count_stocks_and_withdraws_on_the_base_chain_and_fetches_what_that_lacks() 
     world.order(count(3, 3));
     assert_eq!(view(&mut world, "hotel").capacity, Some(Capacity { units: 3, version: 3, owed: 1 }));
     world.carry();
-    assert_eq!((free(&mut world), owed(&mut world)), (["", "1-2"].map(String::from), [0; 3]));
+    assert_eq!((free(&mut world), owed(&mut world)), (["1-2", ""].map(String::from), [0; 3]));
     assert!(!is_sold(&mut world, rooms_by_air("b", 3)) && is_sold(&mut world, rooms_by_air("c", 2)));
 }
 
