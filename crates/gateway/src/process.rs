@@ -122,6 +122,7 @@ impl Server {
             registry,
             is_public: tls.is_some(),
             pending_keys: Default::default(),
+            changes: Default::default(),
             pressure: Default::default(),
             spanning: Default::default(),
             started: Instant::now(),

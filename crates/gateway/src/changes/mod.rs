@@ -4,6 +4,7 @@
 //! far and goes on from there. If no repeat comes, a gateway finds the intent among the account's records, as an [orphan](orphans).
 
 pub mod orphans;
+mod runs;
 mod steps;
 mod venue;
 
@@ -17,8 +18,10 @@ use chimera_ops::{
     Check, DECISION_MARGIN_MS, ErrorCode, FinishBody, ORPHAN_MS, OpError, Operation, Outcome, PoolNames, Reason,
     Request, Salt, Status, TripChange,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::runs::Runs;
+use self::runs::{End, Halt};
 use self::steps::{Step, Steps, is_booked};
 use crate::reply::{Outbox, Reply};
 use crate::router::{Router, WriteKind};
@@ -37,7 +40,12 @@ struct Change {
 }
 
 /// The request is a change of suppliers, which the client may send. Its `permit` has its key.
-pub fn begin(request: &Request, router: &Arc<Router>, mut permit: Permit, reply: Reply) -> Result<(), OpError> {
+pub fn begin(
+    request: &Request,
+    (router, runs): (&Arc<Router>, &Runs),
+    mut permit: Permit,
+    reply: Reply,
+) -> Result<(), OpError> {
     let (network, authority, op) = (router.shared().network(), &router.shared().authority, &request.op);
     let Operation::Book(book) = op else { unreachable!("only a booking changes suppliers") };
     let salt = authority.travelers.as_ref().and_then(|travelers| travelers.salt(op));
@@ -52,41 +60,39 @@ pub fn begin(request: &Request, router: &Arc<Router>, mut permit: Permit, reply:
     let (names, kind) = (PoolNames::of_compiled(op, &plan.decision.body), WriteKind::of(op));
     let (pending, inquiry) = (Outcome::pending(&book.key, &name), venue::inquiry(book, name));
     let change = Change { steps, plan, salt, names, kind, inquiry };
-    tokio::spawn(async move {
-        let (mut run, mut outbox) = (std::pin::pin!(change.run()), Outbox::default());
-        let answer = tokio::select! {
-            answer = &mut run => Some(answer),
-            () = sleep_until(now + wait) => None,
-        };
-        let is_over = answer.is_some();
-        let outcome = match answer {
-            Some(Ok(outcome)) => outcome,
-            Some(Err(Halt::Untouched(error))) if !(error.code == ErrorCode::Overloaded && permit.has_twin()) => {
+    let (end, run) = runs.join((change.plan.intent.key.clone(), change.plan.venue, book.give_up));
+    let answer = async move {
+        let outcome = match timeout_at(now + wait, end).await {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(Halt::Untouched(error))) if !(error.code == ErrorCode::Overloaded && permit.has_twin()) => {
                 Outcome::error(pending.key.as_deref(), error)
             }
-            Some(Err(Halt::Unfinished(reason))) => Outcome { reason: reason.or(Some(Reason::Busy)), ..pending },
-            Some(Err(Halt::Untouched(_))) => Outcome { reason: Some(Reason::Busy), ..pending },
-            None => pending,
+            Ok(Err(Halt::Unfinished(reason))) => Outcome { reason: reason.or(Some(Reason::Busy)), ..pending },
+            Ok(Err(Halt::Untouched(_))) => Outcome { reason: Some(Reason::Busy), ..pending },
+            Err(_) => pending,
         };
         (outcome.status == Status::Pending).then(|| permit.keep_key());
+        let mut outbox = Outbox::default();
         outbox.post(reply, outcome.into());
         outbox.flush();
-        if !is_over {
-            _ = run.await;
+        permit
+    };
+    let work = async move {
+        let run = run?;
+        run.end(change.run().await).then_some(run)
+    };
+    tokio::spawn(async move {
+        let (permit, unheard) = tokio::join!(answer, work);
+        drop(permit);
+        if let Some(_run) = unheard {
+            sleep(Duration::from_millis(ORPHAN_MS)).await;
         }
     });
     Ok(())
 }
 
-/// Why an attempt has no final answer.
-enum Halt {
-    /// It has changed nothing.
-    Untouched(OpError),
-    Unfinished(Option<Reason>),
-}
-
 impl Change {
-    async fn run(self) -> Result<Outcome, Halt> {
+    async fn run(self) -> End {
         let Change { steps, plan, salt, names, kind, inquiry } = self;
         let TripChange { old, booking, intent, venue, mut decision } = plan;
         let key = intent.key.clone();

@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use super::coalesced::Coalesced;
 use super::metrics::Metrics;
 use super::tokens::Keyring;
+use crate::changes::Runs;
 use crate::router::Router;
 use crate::shared::Shared;
 
@@ -23,6 +24,7 @@ pub struct Api {
     /// It ends TLS itself, so no proxy keeps the public from any route.
     pub is_public: bool,
     pub pending_keys: PendingKeys,
+    pub changes: Runs,
     pub pressure: Pressure,
     /// For the reads of several partitions, and the writes whose partition has yet to open.
     pub spanning: Gates,

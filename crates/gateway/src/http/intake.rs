@@ -175,7 +175,7 @@ impl<'a> Intake<'a> {
                 return Ok(());
             };
             permit.key = op.key().map(|key| self.api.pending_keys.insert(None, key));
-            return changes::begin(request, self.router, permit, reply);
+            return changes::begin(request, (self.router, &self.api.changes), permit, reply);
         }
         let is_new_booking = matches!(op, Operation::Book(book) if !book.give_up);
         if is_new_booking {

@@ -65,6 +65,14 @@ fn a_change_answers_with_both_certificates_and_a_refused_one_leaves_the_trip_as_
     assert_eq!(intents(&cluster, "gateway").last().unwrap(), "confirmed");
 }
 
+#[test]
+fn a_client_that_never_waits_gets_the_outcome_of_a_change_by_repeating_it() {
+    let cluster = cluster_with_stay();
+    cluster.set_round_trip_to_r(100.0);
+    let request = with(swap("train", 1), json!({"wait_ms": 0}));
+    eventually("it is committed", || at(&cluster.send(&request), "/status") == "committed");
+}
+
 /// Has the railway go dark once the change has begun, and before its decision. Returns the request.
 fn open_intent(cluster: &mut Cluster) -> Value {
     let request = with(swap("train", 1), json!({"wait_ms": 4_000}));

@@ -52,7 +52,7 @@ pub struct TripChange {
 }
 
 /// Where a change is decided, and by which booking. The intent has it sealed, so that only the account's gateways can read it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Venue {
     pub partition: PartitionId,
     pub operation: [u8; 16],
