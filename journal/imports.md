@@ -13,7 +13,7 @@
 | Learn of decisions from the exports that relayers carry | Exports are spaced out, and each validator exports from another block. The leader's block would often be none of them. |
 | Name the set by its number | Retired keys can give a lagging replica another set under that number. The table has the set's hash, and the domain. |
 | Fill the table from the log at a start | A replay verifies no signature, and may run under other sets than those that once verified it. |
-| **One table for each process, filled by each relayer with what its replica has just verified** | Chosen. It holds 65,536 digests at most. |
+| **One table for each process, filled by each relayer with what its replica has just verified** | Chosen. It holds 65,536 digests at most. A base chain's decisions also come [by MACs](a-rare-bundles-way.md#decisions-without-a-pairing). |
 
 ## Why it is safe
 

@@ -129,6 +129,8 @@ pub struct Relayer {
     retry: bool,
     /// Some of them wait for a shift.
     awaits_shift: bool,
+    /// The decided state or the sets have changed, so some exports that were taken or deferred may be done with.
+    has_advanced: bool,
     /// An entry was dropped, perhaps because the destination has since learned of another set than its proof's.
     dropped: bool,
     /// Exports that the replica took and may not have ordered yet.
@@ -154,6 +156,7 @@ impl Relayer {
             waiting: BTreeMap::new(),
             retry: false,
             awaits_shift: false,
+            has_advanced: false,
             dropped: false,
             carried: BTreeMap::new(),
             handovers: BTreeMap::new(),
@@ -182,6 +185,7 @@ impl Relayer {
     }
 
     pub fn observe(&mut self, output: &Output) {
+        self.has_advanced |= matches!(output, Output::Decided { .. } | Output::Restored | Output::Changed);
         match output {
             Output::Evidence(evidence) => self.evidence.push(evidence.clone()),
             Output::Dropped(_) => (self.retry, self.dropped) = (true, true),
@@ -274,8 +278,10 @@ impl Relayer {
         self.defer_acknowledgments(replica.app().borrow(), now);
         self.retry |= self.end_deferrals(ACKNOWLEDGMENT_DELAY[1], now);
         self.retry |= replica.is_on_shift() && std::mem::take(&mut self.awaits_shift);
-        if std::mem::take(&mut self.retry) {
+        if std::mem::take(&mut self.has_advanced) {
             self.forget_imported(replica);
+        }
+        if std::mem::take(&mut self.retry) {
             self.deliver_waiting(replica);
             self.reveal(replica);
         }
