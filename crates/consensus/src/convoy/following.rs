@@ -20,23 +20,18 @@ use crate::safety::certs::Attested;
 /// Beyond these, of one partition and of all, a parcel is due at once. Beyond four times as much it is dropped, and then fetched.
 const PARCELS_MAX: usize = WINDOW as usize;
 const BYTES_MAX: usize = 16 << 20;
-/// About the most that a parcel takes besides its block.
-const DECISION_BYTES: usize = 2 << 10;
 
 struct Kept {
     from: Identity,
     convoy: ConvoyId,
     parcel: Parcel,
+    bytes: usize,
     due_at: Duration,
 }
 
 impl Kept {
     fn height(&self) -> Height {
         self.parcel.decision.statement.height
-    }
-
-    fn bytes(&self) -> usize {
-        DECISION_BYTES + self.parcel.block.as_ref().map_or(0, |block| block.size())
     }
 
     /// A convoy has one sum for each set, so a parcel with any other is left to fail.
@@ -68,7 +63,7 @@ impl Depot {
     /// Every change to a lot goes through here. Returns also whether any parcels are left.
     fn change<T>(&mut self, id: PartitionId, change: impl FnOnce(&mut Vec<Kept>) -> T) -> (T, bool) {
         let due = |lot: &[Kept]| lot.iter().map(|kept| kept.due_at).min().map(|at| (at, id));
-        let bytes = |lot: &[Kept]| lot.iter().map(Kept::bytes).sum::<usize>();
+        let bytes = |lot: &[Kept]| lot.iter().map(|kept| kept.bytes).sum::<usize>();
         let mut lot = self.lots.remove(&id).unwrap_or_default();
         due(&lot).inspect(|old| _ = self.agenda.remove(old));
         self.bytes -= bytes(&lot);
@@ -95,7 +90,8 @@ impl Depot {
                     Urgency::Foreign if fill == 0 => PARCEL_KEPT[1],
                     _ => Duration::ZERO,
                 };
-                let kept = Kept { from, convoy, parcel, due_at: now.monotonic + wait };
+                let bytes = borsh::object_length(&parcel).ok()?;
+                let kept = Kept { from, convoy, parcel, bytes, due_at: now.monotonic + wait };
                 self.change(id, |lot| lot.insert(lot.partition_point(|it| it.height() <= kept.height()), kept));
                 replica.set_has_parcels(true);
                 None

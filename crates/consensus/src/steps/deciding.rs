@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chimera_types::{Disk, Entry, Handover, Hash, Identity, Kind, LedgerId, Quorum, Statement};
+use chimera_types::{
+    Disk, Entry, Handover, Hash, Identity, Kind, LedgerId, Quorum, Statement, VALIDATORS_PER_LEDGER_MAX,
+};
 
 use super::gathering::gathering;
 use super::gossiping::gossiping;
@@ -47,7 +49,8 @@ impl<D: Disk> Deciding<'_, D> {
         let (cx, Statement { kind, ballot, height, block }) = (&*self.cx, &quorum.statement);
         let is_plain = cx.mirrors
             && (*kind, cx.ledgers().len()) == (Kind::TwoA, 1)
-            && quorum.enclosed.is_empty()
+            && (quorum.enclosed.is_empty() && quorum.parts.is_empty())
+            && quorum.signers.0.len() <= VALIDATORS_PER_LEDGER_MAX.div_ceil(8)
             && cx.members.is_validator(from)
             && facts!(self).is_current(ballot);
         let node = self.chain.tree().get(block).filter(|node| is_plain && !node.committed && node.height() == *height);
