@@ -365,6 +365,22 @@ fn a_partition_that_only_one_ledger_has_opened_is_no_cause_for_a_warning() {
 }
 
 #[test]
+fn a_stocked_partition_that_has_had_no_booking_is_not_said_to_refuse_the_account() {
+    let net = up("1");
+    for ledger in ["air", "bus"] {
+        let stock =
+            json!({"op": "stock", "key": "x", "ledger": ledger, "partition": "air+bus", "pool": "x", "units": "0"});
+        operate(&net, ledger, stock);
+    }
+    let status = eventually("the partition", || {
+        let status = net.run("status --json --url", &[&net.manifest().gateways[0].url]).json();
+        let is_ready = |one: &Value| one["name"] == "air+bus" && one["ready"] == true;
+        status["partitions"].as_array()?.iter().any(is_ready).then_some(status)
+    });
+    assert!(!status.to_string().contains("does not admit"), "{status}");
+}
+
+#[test]
 fn a_move_out_of_an_opened_partition_is_answered_once_it_has_arrived() {
     let net = up("1");
     for (from, to) in [("air", "air+bus"), ("air+bus", "air+rail"), ("air+rail", "air")] {
