@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use chimera_types::{Application, Block, Entry, Height, Identity, Quorum};
 
-use crate::durations::DEFERRAL_GAP;
+use crate::durations::SETTLE_INTERVAL;
 use crate::facts::Facts;
 use crate::mempool::Mempool;
 use crate::reader::Reader;
@@ -49,7 +49,7 @@ impl Deferral {
 
     /// A lone decision doesn't wait, since no other may come to share its pairing.
     pub fn may_keep(&self, now: Duration) -> bool {
-        self.verified_at.is_some_and(|at| now < at + DEFERRAL_GAP)
+        self.verified_at.is_some_and(|at| now < at + SETTLE_INTERVAL)
     }
 
     pub fn has(&self, decision: &Quorum) -> bool {
@@ -69,7 +69,7 @@ impl Deferral {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.verified_at.filter(|_| !self.decisions.is_empty()).map(|at| at + DEFERRAL_GAP)
+        self.verified_at.filter(|_| !self.decisions.is_empty()).map(|at| at + SETTLE_INTERVAL)
     }
 
     /// The highest first.

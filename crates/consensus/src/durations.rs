@@ -154,7 +154,7 @@ pub const BULKY_MARGIN: Duration = ms(350);
 pub const CONGESTED_BY: Duration = ms(240);
 /// Their lateness says nothing about the validators once they have had no block for this long.
 pub const QUEUE_LIFETIME: Duration = ms(4_000);
-/// Validators verify a decision, and record it, at least this often.
+/// Validators verify a decision, and record it, at least this often. So do gateways.
 pub const SETTLE_INTERVAL: Duration = ms(800);
 
 // The pacemaker.
@@ -255,9 +255,7 @@ pub const RECALL_INTERVAL: Duration = ms(2_000);
 pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
 /// And in all at most, unless one partition's rounds are further apart.
 pub const ROUND_REST_MAX: Duration = ms(25);
-/// A gateway verifies a base chain's decision that nobody waits for no sooner than this after the last.
-pub const DEFERRAL_GAP: Duration = ms(400);
-/// How long it keeps a convoy's block: one with news of its own parties, so that it may share a pairing, and any other, for
+/// How long a gateway keeps a convoy's block: one with news of its own parties, so that it may share a pairing, and any other, for
 /// the next list of tips.
 pub const PARCEL_KEPT: [Duration; 2] = [ms(25), ms(1_200)];
 /// How long after its round trip an answer is overdue.

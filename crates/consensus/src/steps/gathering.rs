@@ -176,7 +176,9 @@ impl Gathering<'_> {
             authenticators::send(cx, self.outbox, self.aggregator, quorum, &mut to);
         }
         if !is_polka {
-            to.extend(followers.subscribers(false));
+            // A base chain's follower has it from its aggregator, its feeder and the leader. Each further copy would wake it.
+            let only_feeds = cx.ledgers().len() == 1 && !overlay.is_aggregator(cx);
+            to.extend(followers.subscribers(only_feeds));
             if let Some(polka) = node.and_then(|node| node.joint_polka.as_ref()).filter(|_| partial) {
                 self.outbox.send(followers.subscribers(false), Message::Quorum(polka.clone()));
             }

@@ -55,7 +55,7 @@ fn a_gateway_verifies_few_of_the_decisions_on_a_base_chain_that_nobody_waits_for
         std::collections::BTreeSet::from_iter(heights).len()
     };
     let steps = steps_in_2_s(&mut cluster);
-    assert!((4..=7).contains(&steps), "{steps}");
+    assert!((2..=4).contains(&steps), "{steps}");
     cluster.replica(GATEWAY).set_waiting_clients(true);
     assert!(steps_in_2_s(&mut cluster) > 20);
     cluster.replica(GATEWAY).set_waiting_clients(false);
