@@ -34,6 +34,12 @@ impl Anchorage {
         self.placement.leader(self.term, 0)
     }
 
+    /// The partition in whose name this process turns to the anchor's validators. They heed it only in one that it still has a part in.
+    fn witness(&self, fleet: &mut impl Fleet) -> Option<PartitionId> {
+        let has_part = |&&id: &&PartitionId| fleet.visit(id, |replica| replica.has_a_part()) == Some(true);
+        self.partitions.iter().find(has_part).or(self.partitions.first()).copied()
+    }
+
     fn vouched_term(&self) -> u32 {
         let committee = &self.placement.committee;
         let from = |term: u32| self.named.iter().filter(move |(_, named)| **named >= term);
@@ -89,10 +95,10 @@ impl Reigns {
     }
 
     fn tell(&self, turn: &mut Turn<impl Fleet>, anchor: SetId, conduct: Conduct) {
-        let Some(Anchorage { chain, placement, partitions, .. }) = self.anchorages.get(&anchor) else { return };
+        let Some(anchorage @ Anchorage { chain, placement, .. }) = self.anchorages.get(&anchor) else { return };
         if placement.committee.index_of(&turn.own.me).is_none() {
-            let awaited = partitions.first().filter(|_| conduct == Conduct::IsAwaited);
-            awaited.inspect(|&&partition| turn.errands.send(placement.members(), Signal::Awaits(partition)));
+            let awaited = (conduct == Conduct::IsAwaited).then(|| anchorage.witness(turn.fleet)).flatten();
+            awaited.inspect(|&partition| turn.errands.send(placement.members(), Signal::Awaits(partition)));
         } else if turn.fleet.visit(*chain, |replica| replica.on_conduct(conduct, turn.now)).is_some() {
             turn.errands.turns.insert(*chain);
         } else {
@@ -234,8 +240,9 @@ impl Reigns {
                 new.push(set);
             }
             let is_member = anchorage.placement.committee.index_of(&turn.own.me).is_some();
-            if let Some(&partition) = anchorage.partitions.first().filter(|_| !is_member)
+            if !is_member
                 && anchorage.asked_at.is_none_or(|at| now >= at + REIGN_RENEWAL)
+                && let Some(partition) = anchorage.witness(turn.fleet)
             {
                 anchorage.asked_at = Some(now);
                 turn.errands.send(anchorage.placement.members(), Signal::AskReign(partition));

@@ -87,6 +87,13 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.cx.members.placement_of(&[set]).filter(|_| !set.is_unknown()).cloned()
     }
 
+    /// Whether it is a validator here, or a follower that the validators have accepted.
+    pub(crate) fn has_a_part(&self) -> bool {
+        let (config, credentials) = (&self.cx.config, &self.credentials);
+        let follows = !config.accounts.is_empty() || config.permit.is_some();
+        !self.cx.mine().is_empty() || (follows && credentials.news_at.is_some() && !credentials.are_in_doubt())
+    }
+
     pub(crate) fn validators(&self) -> impl Iterator<Item = Identity> {
         self.cx.members.everyone().members()
     }

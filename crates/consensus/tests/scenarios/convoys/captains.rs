@@ -10,6 +10,7 @@ use chimera_types::PartitionId;
 
 use super::sea::*;
 use super::{PROMPT_MS, all, through};
+use crate::cluster::{secret, set};
 use crate::fakes::Command;
 
 /// The first ledger's.
@@ -68,6 +69,34 @@ fn a_busy_captain_hands_off_after_its_tenure() {
         sea.run(250);
     }
     assert!(sea.leader(id).0 != captain && sea.timed_out().is_empty() && sea.longest(since, all) < 1_000);
+}
+
+#[test]
+fn a_partners_validator_that_has_left_the_anchor_learns_of_its_next_captain() {
+    let (mut sea, leaver) = (Sea::new(Some(BEAT)), 6);
+    let (left, kept, chain) = (partition(&[0, 1]), partition(&[0, 3]), sea.network.base_chain(0));
+    let (leader, _) = sea.leader(left);
+    // It is known there until the set after the next.
+    for epoch in [1, 2] {
+        [left, kept].into_iter().for_each(|id| _ = sea.submit(id, Command::NextSet(set(0, epoch, 0..leaver))));
+        sea.run(3_000);
+    }
+    let (last, now) = (sea.replica(0, left).sets().last_handover(0).unwrap().clone(), sea.clock());
+    sea.replica(leaver, left).receive(secret(0).identity(), Message::Handovers(vec![last]), now);
+    assert_eq!(sea.replica(leaver, left).sets().latest(0).id.epoch, 2);
+    // Nobody keeps a former validator's base chain up to date.
+    sea.meddler =
+        Some(Box::new(move |_, to, it| to != leaver || !matches!(it, Packet::Message(id, _) if *id == chain)));
+    sea.run(20_000);
+    let before = sea.leader(kept);
+    sea.kill(leader);
+    sea.run(6_000);
+    let captain = sea.leader(kept);
+    assert!(
+        left < kept && leader != leaver && captain.0 != before.0 && captain.1 == before.1,
+        "{before:?} {captain:?}"
+    );
+    assert_eq!(sea.replica(leaver, kept).status().ledgers[0].leader.name, format!("v{}", captain.0));
 }
 
 /// Whoever is the first ledger's captain gets no entry of that partition.
