@@ -430,6 +430,9 @@ impl Pacemaker {
     pub fn on_decided(&mut self, cx: &Context, ledger: LedgerId, block: &Block, committed: bool, starving: bool) {
         let (pace, now, draft) = (self.pace(ledger), cx.now.monotonic, &block.header.draft);
         pace.service.on_decided(cx, draft);
+        // A captain promises only the block after a handover. One who has fetched that will see no proposal of it.
+        let is_lent = cx.members.lent_term() == Some(pace.view.0) && pace.view.1 == 0;
+        pace.promised_at.take_if(|_| is_lent && committed && draft.sets() == cx.sets().latest_ids());
         let (history, solo) = (&mut pace.history, pace.view.1 > 0);
         history.progressed_at = now;
         if !if solo { draft.links.len() == 1 } else { committed } {
