@@ -82,6 +82,18 @@ stages the one case in which it counts. Each was then taken out in the same way:
 The simulator demands only that some seed has such an objection, and 18 of 192 do. `a_captain_that_starves_a_partition_is_deposed_but_not_twice_in_ten_seconds` fails without the rule.
 Checksums can't cancel, so only `false_parts_that_cancel_in_a_plain_sum_are_refused` in `chimera-types` covers the random weights.
 
+## What fresh seeds and storms found later
+
+| | Cause | Found by |
+|---|---|---|
+| A validator crashed after an abandoned addition | Its ledger's channel led to a number that other ledgers had taken, and the relayer asked that partition for the ledger's leader. | A joining seed, within 300 seeds of the change |
+| A validator followed an old captain for good | It had left the anchor, and asked for the term in the name of a partition that no longer knew it. | The goal that a bundle travels in a convoy, once in about 1,000 seeds |
+| A gateway stopped asking for an opening | The pause was 16 times a patience that slow peers had stretched. The trace fits that, but the run wasn't repeated with the fix, since other changes had given the seed another. | A fixed seed |
+| A restarted validator voted for another term alone, for good | It had fetched the block after a handover, and only a proposal ended its wait for that. | The storm of a rule, a restart and a change of weight |
+
+The storm of 300 stuck partitions took 32 s of CPU in the 20 s after its first 90, where it allowed 20, once partitions left their lent ballots in shifts. Those take about three of the six cores until the
+last has left, after about 95 s. From 110 s on the same partitions take 8 s in 20. So with convoys that storm now waits 30 s longer before it counts CPU, and then allows 10.
+
 ## Fresh seeds
 
 At 55a9f2d9, 399 of 400 ordinary seeds from 2^50 + 1,000 passed, and the other was the alarm about salts. So did 32 each in which a ledger joins or leaves, or with small limits. CPU takes no time in any of them.
