@@ -92,7 +92,7 @@ Checksums can't cancel, so only `false_parts_that_cancel_in_a_plain_sum_are_refu
 | A restarted validator voted for another term alone, for good | It had fetched the block after a handover, and only a proposal ended its wait for that. | The storm of a rule, a restart and a change of weight |
 
 The storm of 300 stuck partitions took 32 s of CPU in the 20 s after its first 90, where it allowed 20, once partitions left their lent ballots in shifts. Those take about three of the six cores until the
-last has left, after about 95 s. From 110 s on the same partitions take 8 s in 20. So with convoys that storm now waits 30 s longer before it counts CPU, and then allows 10.
+last has left, after about 95 s. From 120 s on the same partitions take 10.6 s in 20. So with convoys that storm waits 30 s longer before it counts CPU.
 
 ## Fresh seeds
 

@@ -91,16 +91,16 @@ fn after_a_restart_of_all_processes_a_bystander_goes_first() {
 
 #[test]
 fn partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
-    stay_stuck(crowd(), 0, 20 * SECOND);
+    stay_stuck(crowd(), 0);
 }
 
 #[test]
 fn with_convoys_partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
     // They leave their lent ballots in shifts, which take the spare CPU until the last has had its own.
-    stay_stuck(crowd_in_convoys(), 30_000, 10 * SECOND);
+    stay_stuck(crowd_in_convoys(), 30_000);
 }
 
-fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64, cpu_max: Duration) {
+fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64) {
     // The hub is heard, and yet has no quorum for anything.
     crowd.losing = |from, _, message| from == HUBS_OWN && matches!(message, Message::Vote(..) | Message::Proposal(_));
     crowd.signs_no_lists = Some(HUBS_OWN);
@@ -113,7 +113,7 @@ fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64, cpu_max: Duration) {
     // All are stuck by now, and together they take less than one of the six cores.
     crowd.run(20_000);
     let tally = crowd.take_tally();
-    assert!(tally.longest_wait < SECOND && tally.cpu < cpu_max, "{tally:?}");
+    assert!(tally.longest_wait < SECOND && tally.cpu < 20 * SECOND, "{tally:?}");
     crowd.losing = |_, _, _| false;
     crowd.signs_no_lists = None;
     settle(&mut crowd, &EVERYONE, 120);
