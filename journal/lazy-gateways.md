@@ -41,6 +41,8 @@ The rest was not measured apart, and the last two rows flatter it, since the ove
 
 - A base chain's decision comes from the aggregator, the feeder and the leader, and no longer from the next two leaders. A copy or a plain heartbeat takes no turn.
 
+At first an API thread ran every local search itself. A client with 2,000 in flight then made its stream lag, and 40 to 90% were turned away. A stream that lags by 5 ms now hands them to the partitions, as before.
+
 **The aim of a fourth was missed: a bundle costs about a fifth less.** With all of this, and with cheaper searches and base chains that came at the same time, 300 a second took 4.4 cores. Its history passed.
 
 | Cores at 300 a second | Before | After |

@@ -22,6 +22,8 @@ const LAG_MAX: Duration = ms(700);
 const PRESSING_FROM: Duration = ms(50);
 const PRESSING_FOR: Duration = ms(100);
 const YIELDING_FROM: Duration = ms(50);
+/// Below this lag a stream has time for work that other threads could do.
+const LEISURE_BELOW: Duration = ms(5);
 /// No turn counts for more, or a pause of the process would look like overload.
 const TURN_MAX: Duration = ms(40);
 /// A break takes this many times its length off the lag. A short one may only be the client refilling its socket.
@@ -78,6 +80,11 @@ impl Door {
     pub fn on_running_out(&mut self, now: Duration) {
         self.on_input(now);
         self.has_run_out = true;
+    }
+
+    /// Whether the stream keeps up so well that it may do more for a line than to pass it on.
+    pub fn has_leisure(&self) -> bool {
+        self.lag < LEISURE_BELOW
     }
 
     /// Whether lines need a [`crate::Glance`], for [`Door::admits`].

@@ -292,7 +292,9 @@ impl<'a> Intake<'a> {
         let (places, wait_ms) = (request.places(&self.network)?, request.wait_ms());
         let mut read = Read::new(request, &self.network, partition, side, &places);
         let (partition, permit) = self.router.admit_read(&mut read, &self.network, self.client, (items, bytes))?;
-        let (is_inline, bucket) = (read.is_inline(), self.bucket(partition));
+        // Searches would make a busy stream lag, and then be turned away while the partitions' threads had time for them.
+        let is_inline = read.is_inline() && (read.op().is_none() || self.scratch.door.has_leisure());
+        let bucket = self.bucket(partition);
         let query = Query { task: Workflow::Read(read), wait_ms, reply, permit };
         if is_inline {
             bucket.inline_reads.push(query)
