@@ -141,6 +141,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
         }
         let is_light = message.is_light()
             || self.is_light_for_follower(&message)
+            || matches!(&message, Message::Submit(_) if self.is_dormant() && self.is_captain())
             || matches!(&message, Message::Heartbeat(it) if self.is_no_news(it));
         self.schedule.want_tick_if(!(is_known && is_light));
         if is_known && message.asks_for_decisions() {
@@ -185,7 +186,10 @@ impl<A: Application, D: Disk> Replica<A, D> {
             Message::Quorum(quorum) => deciding!(self).on_quorum(from, quorum),
             Message::Spoiled(statement) => gathering!(self).on_spoiled(&statement),
             Message::PartialPolka(votes) => voting!(self).on_partial_polka(from, votes),
-            Message::Submit(entry) => submitting!(self).on_submit(from, entry, Vec::new()),
+            Message::Submit(entry) => {
+                submitting!(self).on_submit(from, entry, Vec::new());
+                self.schedule.want_tick_if(!self.schedule.wants_tick() && !self.awaits_beat());
+            }
             Message::SubmitAfter(entry, awaited) => submitting!(self).on_submit(from, entry, awaited),
             Message::NoRoom(hash) => submitting!(self).on_no_room(from, &hash),
             Message::Complain(entry) => submitting!(self).on_complaint(from, entry),
@@ -355,7 +359,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
     /// When the next tick is due, on the monotonic clock, if no input comes first. It is [`Duration::MAX`] if none is.
     pub fn deadline(&self) -> Duration {
         let now = self.cx.now.monotonic;
-        if self.is_dormant() && (self.wants_tick() || self.mempool.has_work(now)) {
+        if self.is_dormant() && (self.wants_tick() || (self.mempool.has_work(now) && !self.awaits_beat())) {
             return now;
         } else if self.dormancy.is_queued {
             return Duration::MAX;

@@ -312,6 +312,10 @@ impl<H: Hook> Partition<H> {
         if !needs_turn && (call == Call::Serve || self.started.elapsed() >= self.hook_at) {
             needs_turn = self.serve(replica, tools)? || self.is_turn_due(replica);
         }
+        if !needs_turn && replica.awaits_beat() {
+            self.tell_engine(replica, tools);
+            needs_turn = replica.wants_tick();
+        }
         if needs_turn {
             self.tend_former(replica)?;
             let is_unfinished = self.turn(replica, tools)?;

@@ -36,7 +36,13 @@ impl World {
                     if let Message::Submit(entry) = &*message {
                         self.note_offer(seat, &from, entry);
                     }
-                    self.host(seat).replica.receive(from, *message, now);
+                    let replica = &mut self.host(seat).replica;
+                    replica.receive(from, *message, now);
+                    // As in a node, an entry for the next beat needs no turn.
+                    if !replica.wants_tick() && replica.awaits_beat() {
+                        self.tell_engine(seat);
+                        return self.visit_after_engine(seat);
+                    }
                 }
             }
             Input::PeerDown(peer) => {

@@ -63,6 +63,11 @@ impl<A: Application, D: Disk> Replica<A, D> {
             .then(|| self.proposer.command().due(facts!(self), &*self.app, &self.mempool))?
     }
 
+    /// Whether the next beat will see to its entries. They then call for no tick, only for [`crate::convoy::Convoys::attend`].
+    pub fn awaits_beat(&self) -> bool {
+        self.is_dormant() && !self.mempool.is_empty() && self.cargo_due() == Some(self.cx.now.monotonic)
+    }
+
     /// Builds that block. `report` has each voter's undecided 1b when this captain began, if it has reported.
     pub(crate) fn offer_cargo<'a>(
         &mut self,
@@ -70,7 +75,15 @@ impl<A: Application, D: Disk> Replica<A, D> {
         now: Now,
     ) -> Offered {
         self.set_clock(now);
-        self.defer_due_block();
+        if self.mempool.is_empty() {
+            self.defer_due_block();
+        }
+        let offered = self.build_offer(report, now);
+        self.schedule.want_tick_if(self.is_dormant() && self.mempool.has_work(now.monotonic));
+        offered
+    }
+
+    fn build_offer<'a>(&mut self, report: impl Fn(&Identity) -> Option<Option<&'a Statement>>, now: Now) -> Offered {
         if self.cargo_due().is_none_or(|due| now.monotonic < due) {
             return Offered::Nothing;
         }

@@ -163,7 +163,8 @@ impl<A: Application, D: Disk> Replica<A, D> {
     pub(super) fn dormant_until(&self) -> Option<Duration> {
         let repeats_vote = || self.quota.needs_snapshot() && self.storage.snapshots().uncertified().is_some();
         let due = || {
-            [self.block_due_at(Asker::Voter), self.mempool.work_at(self.cx.now.monotonic)].into_iter().flatten().min()
+            let work_at = self.mempool.work_at(self.cx.now.monotonic).filter(|_| !self.awaits_beat());
+            self.block_due_at(Asker::Voter).into_iter().chain(work_at).min()
         };
         (self.dormancy.is_dormant && !self.storage.has_chores(self.has_left()) && !repeats_vote())
             .then(|| due().into_iter().chain(facts!(self).excused_until()).min().unwrap_or(Duration::MAX))

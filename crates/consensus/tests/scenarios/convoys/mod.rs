@@ -70,6 +70,23 @@ fn a_validator_signs_and_sends_for_each_list_and_not_for_each_block() {
 }
 
 #[test]
+fn a_captain_stays_dormant_while_a_batch_waits_for_its_beat() {
+    let mut sea = Sea::new(Some(4 * BEAT));
+    let id = sea.partitions[0];
+    sea.submit(id, Command::Bundle(1 << 40));
+    sea.run(5_000);
+    let (since, (captain, _)) = (sea.now, sea.leader(id));
+    sea.submit(id, Command::Bundle(2 << 40));
+    let mut has_waited = false;
+    for _ in 0..500 {
+        sea.run(1);
+        has_waited |= sea.replica(captain, id).awaits_beat();
+        assert!(sea.replica(captain, id).is_dormant());
+    }
+    assert!(has_waited && sea.longest(since, all) < 500);
+}
+
+#[test]
 fn validators_verify_every_decision_by_the_next_list_of_tips_and_then_rest() {
     let mut sea = Sea::new(Some(BEAT));
     sea.load(500, 2);
