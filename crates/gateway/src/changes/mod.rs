@@ -97,12 +97,14 @@ impl Change {
         let TripChange { old, booking, intent, venue, mut decision } = plan;
         let key = intent.key.clone();
         let sure = venue::make_sure(&steps, (venue, &key), kind, &inquiry).await;
-        sure.map_err(|failure| failure.0.error.map_or(Halt::Unfinished(None), Halt::Untouched))?;
+        let is_decided = sure.map_err(|failure| failure.0.error.map_or(Halt::Unfinished(None), Halt::Untouched))?;
 
         let intent = steps.take(old, Step { salt, ..Step::settling(intent) }).await;
         let expires_ms = match (intent.status, intent.expires_ms) {
             (Status::Committed, Some(expires_ms)) => expires_ms,
             (Status::Refused, _) => return Ok(intent),
+            // An error would pass for a change that has failed.
+            _ if is_decided => return Err(Halt::Unfinished(intent.reason)),
             _ => return Err(intent.error.map_or(Halt::Unfinished(intent.reason), Halt::Untouched)),
         };
 

@@ -22,7 +22,8 @@ pub fn inquiry(book: &Book, partition: String) -> Check {
     Check { options: options.collect(), partition, hold_ms: None }
 }
 
-pub async fn make_sure(steps: &Steps, (venue, key): (Venue, &Key), kind: WriteKind, inquiry: &Check) -> Answered<()> {
+/// Returns whether the decision has its outcome already.
+pub async fn make_sure(steps: &Steps, (venue, key): (Venue, &Key), kind: WriteKind, inquiry: &Check) -> Answered<bool> {
     let (router, partition) = (&steps.router, venue.partition);
     let (consistency, wait_ms) = (Some(Consistency::Latest), Some(PART_WAIT_MAX.as_millis() as u64));
     let request = Request { consistency, wait_ms, ..Operation::Check(inquiry.clone()).into() };
@@ -41,19 +42,19 @@ pub async fn make_sure(steps: &Steps, (venue, key): (Venue, &Key), kind: WriteKi
                 return Err(errors::not_opened("a ledger", &inquiry.partition, reason).into());
             }
             // The account has no key there.
-            _ if !is_known() => return Ok(()),
+            _ if !is_known() => return Ok(false),
             _ => {}
         }
     }
     let key = key.clone();
-    let look = move |_, _, view: ReadView| (false, obstacle(view, venue, &key));
+    let look = move |_, _, view: ReadView| (false, Some(is_decided(view, venue, &key)));
     let (found, _) = span.probe((partition, None), (look, 1), (Consistency::Latest, PART_WAIT_MAX)).await?;
-    found.map_or(Ok(()), |error| Err(error.into()))
+    Ok(found.unwrap_or(Ok(false))?)
 }
 
-/// The error that the decision would get in place of an outcome.
-fn obstacle(view: ReadView, venue: Venue, key: &Key) -> Option<OpError> {
-    let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref()?);
+/// It fails with the error that the decision would get in place of an outcome.
+fn is_decided(view: ReadView, venue: Venue, key: &Key) -> Result<bool, OpError> {
+    let (app, account) = (view.replica.app(), view.shared.authority.account.as_deref().unwrap_or_default());
     // Such keys are about to go, and only the ledger's base chain tells that from a suspension.
     let is_parting = |&ledger: &_| {
         app.read_account(ledger, account).is_some_and(|own| own.suspended)
@@ -61,10 +62,12 @@ fn obstacle(view: ReadView, venue: Venue, key: &Key) -> Option<OpError> {
                 || !view.shared.own_ledgers.all().contains(&ledger))
     };
     match app.is_key_of(account, key, venue.operation) {
-        _ if view.refuses_account() => Some(errors::key_not_accepted()),
-        Some(is_own) => (!is_own).then(OpError::key_reused),
-        None if view.ledgers().iter().any(is_parting) => Some(errors::key_not_accepted()),
-        None if app.is_account_full(account) => Some(errors::account_full()),
-        None => app.lacks_overlap().then(errors::lacks_overlap),
+        _ if view.refuses_account() => Err(errors::key_not_accepted()),
+        Some(true) => Ok(true),
+        Some(false) => Err(OpError::key_reused()),
+        None if view.ledgers().iter().any(is_parting) => Err(errors::key_not_accepted()),
+        None if app.is_account_full(account) => Err(errors::account_full()),
+        None if app.lacks_overlap() => Err(errors::lacks_overlap()),
+        None => Ok(false),
     }
 }

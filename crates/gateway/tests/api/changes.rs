@@ -141,6 +141,7 @@ fn an_account_that_is_removed_during_a_change_finishes_it_and_can_do_nothing_els
     };
     let [room, shuttle] = ["room", "shuttle"].map(|pool| booked(HOTEL, "hotel", pool));
     assert_eq!((room, shuttle + booked(RAIL, "rail", "seat")), (1, 1));
+    assert_eq!(cluster.send(&with(swap("train", 1), json!({"give_up": true}))).error, None);
 }
 
 #[test]

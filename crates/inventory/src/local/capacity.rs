@@ -23,6 +23,8 @@ impl Local<'_> {
         for (pool, mut rules) in all {
             if !is_later(&rules) {
                 let owed = body.units.map_or(0, |units| self.match_count(pool, units));
+                // Bookings wait until the holders have paid.
+                self.side.summary.v2.pulls.urgent_sends += u64::from(owed > 0);
                 rules.capacity = Some(Capacity { units: body.units.unwrap_or(Capacity::LIFTED), version, owed });
             }
             // A later count may still be on its way to a holder, so the answer waits for that too.
