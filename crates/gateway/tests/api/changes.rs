@@ -28,7 +28,12 @@ fn swap(key: &str, seats: u32) -> Value {
 /// Its state, and how many legs it has.
 fn stay(cluster: &Cluster, gateway: &str) -> (Value, usize) {
     let read = json!({"op": "read_booking", "partition": "hotel", "booking": "stay", "wait_ms": 1_000});
-    let answer = cluster.post(gateway, ACCOUNT, &read);
+    let mut answer = Outcome::default();
+    // A read of a pending booking uses all of its wait, so that is short. Validators that have just started may take longer.
+    eventually("the read is answered", || {
+        answer = cluster.post(gateway, ACCOUNT, &read);
+        answer.error.as_ref().is_none_or(|error| !error.code.is_transient())
+    });
     (or_null(&answer, "/booking/state"), answer.booking.map_or(0, |booking| booking.holds.len()))
 }
 
