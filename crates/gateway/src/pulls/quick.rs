@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use chimera_inventory::{Headrooms, Holdings, Plan, Supply, plan};
 use chimera_ops::wire::PoolRef;
-use chimera_ops::{Ask, Reason};
+use chimera_ops::{Ask, Reason, Units};
 use chimera_types::{LedgerId, PartitionId};
 
 use super::promises::Promises;
 use super::sender::DARK_AFTER_MS;
 use super::strangers::is_opening;
 use super::task::{Peers, PullTask, Round, Step};
+use crate::holders::Holders;
+use crate::shared::Gap;
 use crate::view::Context;
 
 impl PullTask {
@@ -37,6 +39,10 @@ impl PullTask {
         let may_pull = self.write.operator.is_some() || !context.view().refuses_account();
         if may_pull && listings.values().all(|pool| !pool.may_bar) {
             let pullable = app.sight(self.bundle(), ledger, context.wall_ms).pullable;
+            let is_gone = |&pool| Holders { view: context.view(), ledger, pool }.stocked().is_empty();
+            self.round.seems_sold_out = self.round.followed.len() == 1
+                && (!listings.is_empty() && pullable.iter().all(Units::is_empty))
+                && listings.iter().all(|(pool, listing)| listing.is_told && is_gone(pool));
             self.round.pullable.insert(context.partition, pullable);
             self.round.stocked += usize::from(app.has_stocked(home) && listings.values().all(|pool| pool.is_told));
             self.round.needs_overlap |= context.replica.sets().latest(ledger).require_overlap;
@@ -44,7 +50,7 @@ impl PullTask {
     }
 
     /// At home: pulls if the base chains have all that the booking lacks, and otherwise looks everywhere.
-    pub(super) fn pull_from_bases(&mut self, promises: &mut Promises, peers: Peers, context: &Context) {
+    pub(super) fn pull_from_bases(&mut self, promises: &mut Promises, peers: Peers, context: &mut Context) {
         let (app, account) = (context.replica.app(), &self.write.account(context));
         let (own, pullable) = (app.own_supply(account, self.bundle()), std::mem::take(&mut self.round.pullable));
         let own = app.up_to_first_shared(self.bundle(), own);
@@ -55,6 +61,8 @@ impl PullTask {
             && !self.write.is_foregone(context)
             && !app.is_hopeless(account, self.bundle(), &Holdings::new())
             && app.limiting_caps(account, self.bundle(), &Holdings::new()).is_empty();
+        let seems_sold_out = (self.round.seems_sold_out && planned.is_err())
+            && context.ledgers().iter().all(|&ledger| app.lacking_pools(self.bundle(), ledger).is_empty());
         let is_first = self.write.operator.is_none() && is_opening(context);
         // Its units are probably there already, and otherwise it is only put off.
         let is_stocked = self.round.stocked == context.ledgers().len();
@@ -67,8 +75,21 @@ impl PullTask {
                 self.doubt(Reason::Busy, plan.keys().map(|&(source, _)| source));
                 self.pull(plan, &pullable, promises)
             }
+            None if is_plain && !is_first && seems_sold_out => self.seek_refusal(peers, context),
             _ => self.seek_units(peers, context),
         }
+    }
+
+    /// At home: like any other round, but it waits on the base chain for all that a refusal needs, and so takes no second one.
+    fn seek_refusal(&mut self, peers: Peers, context: &mut Context) {
+        let (base, ledger) = self.round.followed[0];
+        context.ledgers().iter().for_each(|&own| _ = self.is_up_to_date(own, context));
+        self.doubt(Reason::Busy, [base]);
+        self.seek_units(peers, context);
+        let pools = self.shared_pools(ledger, context).into_iter();
+        self.round.gaps.extend(pools.map(|(_, pool)| ((ledger, pool), Gap::Unconfirmed)));
+        let waits = [Step::Confirm(ledger, 0), Step::AwaitHolders(ledger, Gap::InFlux), Step::BeginRead(ledger)];
+        self.steps.extend(waits.map(|step| (base, step)));
     }
 
     /// At home. It pulls nothing while the pulls of other bookings may leave one of its legs without units.

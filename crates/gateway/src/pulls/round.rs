@@ -61,6 +61,8 @@ pub(super) struct Round {
     pub along: Option<(usize, Vec<Transit>)>,
     /// How many base chains have shown at a glance that their operator has stocked its partition, which has the pools.
     pub stocked: usize,
+    /// A base chain has shown at a glance that no partition has a unit of its shared pools.
+    pub seems_sold_out: bool,
     /// One of them requires overlap.
     pub needs_overlap: bool,
     /// Before a partition opens: whether each member would open its side.
@@ -85,6 +87,7 @@ pub(super) enum Step {
     /// At a base chain: leaves out the sources that hold none of the capped pools.
     FindHolders(LedgerId),
     Decide,
+    BeginRead(LedgerId),
     /// Waits until the gateway is known to be up to date, and the block at this height is committed.
     Confirm(LedgerId, Height),
     /// At a base chain: waits until one of the pools that had a gap up to this one no longer has such a one.

@@ -248,6 +248,7 @@ impl PullTask {
                         .watches
                         .extend(pools.map(|&pool| ((context.partition, pool), gains.watch(&account, pool, app))))
                 }
+                Step::BeginRead(ledger) => _ = self.is_up_to_date(ledger, context),
                 Step::Decide => self.decide(promises, peers, context),
                 Step::Forecast => self.note_forecast(),
                 Step::Ask(ledger, ask) if can_pull(senders, ledger, context) => self.ask(ledger, ask, senders, context),
