@@ -20,6 +20,9 @@ pub(super) struct Inquiry {
     /// The last round that asked, unless another is due at once.
     asked_in: u64,
     asked_at: Option<Duration>,
+    /// A read of many partitions waits for the next round. The row's gap may date from a time of overload, since only the
+    /// replica's own reads renew it, and the longest of all gaps would be that read's.
+    pub skips_gap: bool,
     widened_at: Duration,
     recalled_at: Duration,
     /// Its entry in the agenda.
@@ -83,7 +86,7 @@ impl Inquiry {
             None => Duration::ZERO,
             Some(at) if self.is_repeat() => at + pace.patience,
             Some(at) => {
-                let due = at + pace.gap;
+                let due = at + if self.skips_gap { pace.step } else { pace.gap };
                 due - Duration::from_nanos((due.as_nanos() % pace.step.as_nanos().max(1)) as u64)
             }
         };
@@ -108,7 +111,7 @@ impl Inquiry {
                 }
             }
         }
-        (self.asked_in, self.asked_at) = (round, Some(now));
+        (self.asked_in, self.asked_at, self.skips_gap) = (round, Some(now), false);
         self.index.open_round(all, Barrier { round, read: row.read }, now, READER_ACTIVE_FOR);
         seats
     }

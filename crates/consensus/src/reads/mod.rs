@@ -140,7 +140,9 @@ impl Reads {
     pub fn begin(&mut self, partitions: &[PartitionId], now: Duration) -> u64 {
         for &id in partitions {
             if self.table.row(id).is_some() {
-                self.inquiries.entry(id).or_default().want(self.last_round + 1, now);
+                let inquiry = self.inquiries.entry(id).or_default();
+                inquiry.want(self.last_round + 1, now);
+                inquiry.skips_gap = true;
                 self.review(id, now);
             }
         }
