@@ -208,3 +208,15 @@ fn a_read_without_a_replica_is_confirmed_by_every_ledger_in_a_later_round_and_as
     });
     assert_eq!((confirmed, asker.reads.take_turns().len()), ([None, Some(0)], 0));
 }
+
+#[test]
+fn it_needs_no_partners_word_for_one_ledger_and_does_not_wait_out_an_old_gap() {
+    let mut asker = Asker::new();
+    asker.row.pace.gap = 1_000 * MS;
+    asker.begin();
+    asker.next_round().iter().for_each(|asked| asker.answer(asked, &[(0, 0), (1, 0)], 0));
+    let (began, read) = (asker.now, asker.reads.begin(&[JOINT], asker.now));
+    asker.next_round().iter().filter(|(to, _)| is_of(A, to)).for_each(|asked| asker.answer(asked, &[(0, 0)], 0));
+    assert_eq!([A, B].map(|ledger| asker.reads.confirmed_by(ledger, JOINT, read)), [Some(0), None]);
+    assert!(asker.now <= began + asker.row.pace.step);
+}
