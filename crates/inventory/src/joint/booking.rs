@@ -157,7 +157,7 @@ impl Market<'_> {
             }
             answer.trailer.awaited = body.booking().filter(|_| role == Role::Amendment(None)).cloned().map(Box::new);
         }
-        if matches!(body, Body::Book(Bundle { until_ms: Some(_), .. })) {
+        if matches!(body, Body::Book(Bundle { until_ms: Some(_), .. })) && !permissions.is_parting {
             self.book.summary.trip_changes.note_decision(permissions.account, self.book.summary.time_ms);
         }
         answer.is_told_refusal =

@@ -270,6 +270,9 @@ fn a_removed_account_can_look_up_a_decision_that_was_just_made() {
     world.send(removal("air"));
     assert!(!has_keys(world.chain("air+hotel")));
     assert_eq!(give_up(&mut world, &request).holds, decided.holds);
+    // No further decision gives it more time.
+    world.chain("air").time_ms += 20_000;
+    assert_eq!(decide(&mut world, &swap("c", "a"), u64::MAX).reason, Some(Reason::AccountSuspended));
     let chain = world.chain("air");
     chain.time_ms = chain.app.due_ms().unwrap();
     assert_eq!(chain.time_ms, decided.time_ms.unwrap() + DECISION_MARGIN_MS);
