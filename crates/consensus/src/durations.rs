@@ -256,8 +256,8 @@ pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
 /// And in all at most, unless one partition's rounds are further apart.
 pub const ROUND_REST_MAX: Duration = ms(25);
 /// How long a gateway keeps a convoy's block: one with news of its own parties, so that it may share a pairing, and any other, for
-/// the next list of tips.
-pub const PARCEL_KEPT: [Duration; 2] = [ms(25), ms(1_200)];
+/// the next list of tips. That must be under the second within which all replicas are promised to know a decision.
+pub const PARCEL_KEPT: [Duration; 2] = [ms(25), ms(900)];
 /// How long after its round trip an answer is overdue.
 pub const ANSWER_LATE_BY: Duration = ms(100);
 /// How long after the last read a replica still asks.
