@@ -97,3 +97,13 @@ last has left, after about 95 s. From 120 s on the same partitions take 10.6 s i
 ## Fresh seeds
 
 At 55a9f2d9, 399 of 400 ordinary seeds from 2^50 + 1,000 passed, and the other was the alarm about salts. So did 32 each in which a ledger joins or leaves, or with small limits. CPU takes no time in any of them.
+
+Later sweeps had convoys in three seeds of four. All but the first took every kind of network in turn.
+
+| Code | Passed | Failed |
+|---|--:|---|
+| dee89216 | 259 | 1: the judge of rows |
+| 44f560e1 | 627 | 2: the judge of loans |
+| 3c34543c to just before e933f9c3 | 283 | 2: the crash, and the old captain |
+| e933f9c3 | 358 | |
+| 4d9e728e, with all of these fixes | 367 | |
