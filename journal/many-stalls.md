@@ -36,3 +36,22 @@ With that go three smaller changes.
 - Allowing more time only to a replica on its shift made the failure vanish as the shift began. All opened partitions are now allowed more while several wait.
 
 Listed partitions are few, and behave as before.
+
+## What it gained, and what is left
+
+These are single runs on [two sets of machines](convoys-on-machines.md), and the later build has other gains too.
+
+| The largest ledger is dark for 18 s | Before, at 100 a second | After, at 200 |
+|---|--:|--:|
+| Others' p99 meanwhile, ms | 28,629 | 615 |
+| Its last bundle after the return, s | 88 | 60 |
+| Calls for another leader | 55,000 | 34,000 |
+
+**So the outage is calm, but the return and a long overload are not.** The guess that few partitions have a stake of their own was wrong. Pulls, their acknowledgments, and pulled units that are due to go home sent about 300 solo.
+Each of 23 partners then merges its own through its own queue, and all of that lands on the same hosts. A solo spell with its merge costs about 25,000 messages. In overload, partners likewise begin elections for their imports and locks.
+
+What to try, in order:
+
+1. Let a pull's import, an acknowledgment and a unit's return wait for a dark partner until somebody needs those units.
+2. Have the anchor's queue pace merges and partners' terms too. Alone it would get through only a few partitions a second, so this needs the next.
+3. Carry timeout votes and merges in lists, as convoys carry other votes.
