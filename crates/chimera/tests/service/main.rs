@@ -22,6 +22,7 @@ mod operators;
 mod processes;
 mod recovery;
 mod retiring;
+mod returning;
 mod searching;
 mod selections;
 mod setbacks;

@@ -12,14 +12,15 @@ use std::time::Duration;
 use chimera_types::{Application, Disk, LedgerId, Party};
 
 use super::Replica;
-use crate::durations::STUCK_AFTER;
+use crate::durations::{DARK_AFTER, STUCK_AFTER};
 use crate::duties::Asker;
 use crate::upkeep::Lane;
 
 impl<A: Application, D: Disk> Replica<A, D> {
-    /// The members of which the process hears no quorum.
-    pub fn dark_ledgers(&self) -> &[LedgerId] {
-        &self.cx.dark
+    /// Whether no quorum of some member is heard. A validator that has returned may serve this replica before its next pulse.
+    pub fn has_dark_ledger(&self) -> bool {
+        let unheard = self.dormancy.silent.iter().filter(|it| !self.detector.heard_within(&self.cx, it, DARK_AFTER));
+        !self.cx.dark.is_empty() && !self.dark_without(&Vec::from_iter(unheard.copied())).is_empty()
     }
 
     pub(super) fn is_held_back(&self) -> bool {

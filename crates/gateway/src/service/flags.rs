@@ -61,6 +61,8 @@ impl Flags {
 
     /// Returns whether that was due. A gateway `is_unknown` if validators say that they accept none of its keys.
     pub fn refresh(&mut self, route: &Route, is_unknown: bool, context: &mut Context) -> bool {
+        // At every turn, so that no client finds a ledger dark that has just answered it.
+        route.dark.store(context.ledgers().len() == 1 && context.replica.has_dark_ledger(), Relaxed);
         // A dormant replica brings no further turn.
         let may_be_last = std::mem::take(&mut self.has_ticked) && context.replica.is_dormant();
         if context.now_ms < self.due_ms && !may_be_last {
@@ -69,7 +71,6 @@ impl Flags {
         (self.due_ms, self.is_invalid) = (context.now_ms + REFRESH_INTERVAL_MS, false);
         let status = context.replica.status();
         route.solo.store(!status.joint, Relaxed);
-        route.dark.store(context.ledgers().len() == 1 && !context.replica.dark_ledgers().is_empty(), Relaxed);
         route.half_open.store(context.view().unopened_member().is_some(), Relaxed);
         // A validator asks the other ledgers for their state only when a read needs it.
         let mut own = status.ledgers.iter().filter(|ledger| ledger.standing.is_some()).peekable();
