@@ -53,6 +53,8 @@ impl Offers {
         let is_late = vote.height < *highest && self.is_late.get(&vote.block) == Some(&true);
         ensure!(!is_late, "a leaf is signed that came after a higher vote: {vote:?}");
         *highest = vote.height.max(*highest);
+        // A captain's own block comes in no signal, and its successor may build the very same.
+        self.is_late.entry(vote.block).or_insert(false);
         Ok(())
     }
 }
