@@ -251,9 +251,8 @@ pub const EXTRACT_DISTRUST: Duration = ms(30_000);
 pub const FEEDER_LEFT_FOR: Duration = ms(30_000);
 /// How often a read's round also asks those who have stopped answering.
 pub const RECALL_INTERVAL: Duration = ms(2_000);
-/// How long a process lets reads gather after a round, for each validator that it has asked, at least.
+/// How long a process lets reads gather after a round, for each validator that it has asked, and at most.
 pub const REST_PER_QUESTION: Duration = Duration::from_micros(250);
-/// And in all at most, unless one partition's rounds are further apart.
 pub const ROUND_REST_MAX: Duration = ms(25);
 /// How long a gateway keeps a convoy's block: one with news of its own parties, so that it may share a pairing, and any other, for
 /// the next list of tips. That must be under the second within which all replicas are promised to know a decision.

@@ -32,8 +32,6 @@ use crate::{Now, Replica};
 
 /// A round with more names for one validator sends it several questions, so that none keeps the table for long.
 const NAMES_MAX: usize = 1_024;
-/// A round with so many questions lets the reads of all partitions gather for as long as those of one do.
-const QUESTIONS_PER_STEP: u32 = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -257,17 +255,15 @@ impl Reads {
             return;
         }
         self.last_round = (self.last_round + 1).max(now.as_micros() as u64);
-        let (mut names, mut step) = (BTreeMap::<Identity, Vec<PartitionId>>::new(), Duration::ZERO);
+        let mut names = BTreeMap::<Identity, Vec<PartitionId>>::new();
         for id in Vec::from_iter(self.agenda.iter().take_while(|(due, _)| *due <= now).map(|&(_, id)| id)) {
             let (inquiry, row) = self.inquiries.get_mut(&id).zip(self.table.row(id)).expect("it is on the agenda");
-            step = step.max(row.pace.step);
             for seat in inquiry.open_round(row, (&self.me, &self.peers), self.last_round, now) {
                 names.entry(row.roster.seats.members[seat].0).or_default().push(id);
             }
             self.review(id, now);
         }
-        self.rests_until =
-            now + (REST_PER_QUESTION.max(step / QUESTIONS_PER_STEP) * names.len() as u32).min(ROUND_REST_MAX.max(step));
+        self.rests_until = now + (REST_PER_QUESTION * names.len() as u32).min(ROUND_REST_MAX);
         self.peers.retain(|_, peer| {
             while peer.open.pop_front_if(|(at, _)| now >= *at + READER_ACTIVE_FOR).is_some() {}
             !peer.open.is_empty() || !peer.has_answered_since(now)
