@@ -51,7 +51,9 @@ impl Reader {
     /// Whether reads may be waiting for blocks, and not just for answers.
     pub fn needs_news(&self, cx: &Context, chain: &Chain) -> bool {
         let is_lacked = |(&ledger, height): (&LedgerId, Height)| chain.decided(ledger).0 < height;
-        self.claimed(cx).is_some_and(|heights| cx.ledgers().iter().zip(heights).any(is_lacked))
+        // A shared partition with its own leader is a busy one, in which a follower that was behind soon is again.
+        let is_busy = cx.ledgers().len() > 1 && cx.members.lent_term().is_none();
+        self.claimed(cx).is_some_and(|heights| is_busy || cx.ledgers().iter().zip(heights).any(is_lacked))
     }
 
     fn claimed(&self, cx: &Context) -> Option<BySlot<Height>> {

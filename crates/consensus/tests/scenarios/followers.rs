@@ -65,15 +65,15 @@ fn a_gateway_verifies_few_of_the_decisions_on_a_base_chain_that_nobody_waits_for
 }
 
 #[test]
-fn a_follower_whose_read_has_waited_for_a_block_takes_no_lease_once_it_has_that() {
-    let mut cluster = disjoint();
+fn a_follower_whose_read_has_waited_for_a_block_of_a_base_chain_takes_no_lease_once_it_has_that() {
+    let mut cluster = Cluster::base_chain(0..4);
     cluster.run(5_000);
     cluster.losing = Some(|from, message| {
         assert!(from != GATEWAY || !matches!(message, Message::Follow { dormant: false, .. }), "{message:?}");
         false
     });
     for nonce in 0..8 {
-        cluster.submit(Command::Bundle(nonce));
+        cluster.replica(0).submit(Command::Own(A, nonce).entry()).unwrap();
         cluster.run(10 * nonce + 20);
         let read = cluster.replica(GATEWAY).begin_read();
         cluster.run(1_500);

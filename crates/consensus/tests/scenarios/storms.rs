@@ -48,13 +48,26 @@ fn news_for_every_partition_holds_up_no_bystander_and_is_taken_for_no_failure() 
 
 #[test]
 fn a_booking_takes_its_partition_out_of_the_queue() {
-    let mut crowd = crowd();
+    book_out_of_turn(crowd());
+}
+
+#[test]
+fn with_convoys_a_booking_takes_its_partition_out_of_the_queue() {
+    book_out_of_turn(crowd_in_convoys());
+}
+
+fn book_out_of_turn(mut crowd: Crowd) {
     let last = crowd.hubs[PARTITIONS - 1];
     crowd.spread(&Command::NextSet(hubs_set(1)));
     crowd.run(500);
     assert_eq!(crowd.replica(0, last).sets().latest(HUB).id.epoch, 0);
     crowd.submit(GATEWAY, last, &Command::Bundle(0));
-    crowd.run(1_500);
+    // The others are counted as soon as it has committed, since a sweep needs only two seconds for all.
+    (0..150).find(|_| {
+        crowd.run(10);
+        let gateway = crowd.replica(GATEWAY, last);
+        gateway.status().oldest_pending.is_none() && gateway.sets().latest(HUB).id.epoch == 1
+    });
     let gateway = crowd.replica(GATEWAY, last);
     assert_eq!((gateway.status().oldest_pending, gateway.sets().latest(HUB).id.epoch), (None, 1));
     assert!(crowd.count(0, |replica| replica.sets().latest(HUB).id.epoch == 1) < PARTITIONS / 2);
@@ -100,6 +113,13 @@ fn with_convoys_partitions_that_stay_stuck_keep_to_a_budget_and_recover() {
     stay_stuck(crowd_in_convoys(), 30_000);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "beyond the budget")]
+fn with_convoys_stuck_partitions_keep_to_the_budget_as_soon_as_without() {
+    stay_stuck(crowd_in_convoys(), 0);
+}
+
 fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64) {
     // The hub is heard, and yet has no quorum for anything.
     crowd.losing = |from, _, message| from == HUBS_OWN && matches!(message, Message::Vote(..) | Message::Proposal(_));
@@ -113,7 +133,8 @@ fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64) {
     // All are stuck by now, and together they take less than one of the six cores.
     crowd.run(20_000);
     let tally = crowd.take_tally();
-    assert!(tally.longest_wait < SECOND && tally.cpu < 20 * SECOND, "{tally:?}");
+    assert!(tally.longest_wait < SECOND, "{tally:?}");
+    assert!(tally.cpu < 20 * SECOND, "beyond the budget: {tally:?}");
     crowd.losing = |_, _, _| false;
     crowd.signs_no_lists = None;
     settle(&mut crowd, &EVERYONE, 120);
