@@ -48,25 +48,25 @@ fn news_for_every_partition_holds_up_no_bystander_and_is_taken_for_no_failure() 
 
 #[test]
 fn a_booking_takes_its_partition_out_of_the_queue() {
-    book_out_of_turn(crowd());
+    book_out_of_turn(crowd(), false);
 }
 
 #[test]
 fn with_convoys_a_booking_takes_its_partition_out_of_the_queue() {
-    book_out_of_turn(crowd_in_convoys());
+    book_out_of_turn(crowd_in_convoys(), true);
 }
 
-fn book_out_of_turn(mut crowd: Crowd) {
+fn book_out_of_turn(mut crowd: Crowd, has_sweeps: bool) {
     let last = crowd.hubs[PARTITIONS - 1];
     crowd.spread(&Command::NextSet(hubs_set(1)));
     crowd.run(500);
     assert_eq!(crowd.replica(0, last).sets().latest(HUB).id.epoch, 0);
     crowd.submit(GATEWAY, last, &Command::Bundle(0));
-    // The others are counted as soon as it has committed, since a sweep needs only two seconds for all.
+    // Sweeps need only two seconds for all, so the others are then counted as soon as it has committed.
     (0..150).find(|_| {
         crowd.run(10);
         let gateway = crowd.replica(GATEWAY, last);
-        gateway.status().oldest_pending.is_none() && gateway.sets().latest(HUB).id.epoch == 1
+        has_sweeps && gateway.status().oldest_pending.is_none() && gateway.sets().latest(HUB).id.epoch == 1
     });
     let gateway = crowd.replica(GATEWAY, last);
     assert_eq!((gateway.status().oldest_pending, gateway.sets().latest(HUB).id.epoch), (None, 1));
@@ -129,7 +129,8 @@ fn stay_stuck(mut crowd: Crowd, last_shifts_ms: u64) {
     let tally = crowd.take_tally();
     assert!(tally.longest_wait < 5 * SECOND, "{tally:?}");
     crowd.run(last_shifts_ms);
-    assert!(crowd.take_tally().longest_wait < SECOND);
+    let tally = crowd.take_tally();
+    assert!(tally.longest_wait < SECOND && tally.cpu <= 2 * Duration::from_millis(last_shifts_ms), "{tally:?}");
     // All are stuck by now, and together they take less than one of the six cores.
     crowd.run(20_000);
     let tally = crowd.take_tally();

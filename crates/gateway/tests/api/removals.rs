@@ -3,7 +3,7 @@
 use std::iter::repeat_with;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use chimera_ops::Status;
 use serde_json::{Value, json};
@@ -153,10 +153,13 @@ fn a_booking_that_its_accounts_removal_overtakes_says_why_it_is_pending_early() 
         assert_eq!(settled(&cluster, "agency", ACCOUNT, &room_alone(&key())), "refused");
         let is_removed = AtomicBool::new(false);
         let early = std::thread::scope(|scope| {
-            let go_on = || {
-                Vec::from_iter(repeat_with(book).take_while(|got| got.is_some() || !is_removed.load(Relaxed)).flatten())
+            // Clients that book as soon as they are answered all send at one moment of the chain's beat.
+            let go_on = |pause_ms| {
+                let answers = repeat_with(book).inspect(|_| std::thread::sleep(Duration::from_millis(pause_ms)));
+                Vec::from_iter(answers.take_while(|got| got.is_some() || !is_removed.load(Relaxed)).flatten())
             };
-            let clients = [(); 8].map(|()| scope.spawn(go_on));
+            let clients = Vec::from_iter((0..16).map(|pause_ms| scope.spawn(move || go_on(pause_ms))));
+            std::thread::sleep(Duration::from_millis(50));
             admit(&cluster, (HOTEL, "hotel"), &key(), "market", &[]);
             is_removed.store(true, Relaxed);
             Vec::from_iter(clients.into_iter().flat_map(|client| client.join().unwrap()))
