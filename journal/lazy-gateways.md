@@ -37,9 +37,9 @@ The rest was not measured apart, and the last two rows flatter it, since the ove
 - Blocks that nobody waits for are [verified later](../docs/tuning.md#what-a-gateway-verifies), and all that are due share one check.
 - One validator of the anchor feeds a gateway in all of its partitions. Before, each partition had drawn its own.
 - A product of pairings has one factor for each digest, and its first equation needs no weight. That serves validators too.
-- After a round of reads a process rests for each question in proportion to the network's longest round trip.
-
 - A base chain's decision comes from the aggregator, the feeder and the leader, and no longer from the next two leaders. A copy or a plain heartbeat takes no turn.
+
+Two gains were taken back, since `wansim` broke its bounds. A longer rest after each round of reads let a gateway behind a slow aggregator wait 561 ms in place of 394, so the table's last row no longer holds. And a gateway that stopped seeking news as soon as it had the block that a read needed raised an overloaded network's p99 from 942 to 1,008 ms. It now does so only on base chains and in lent ballots, and only the former has a test. Why that mattered wasn't traced.
 
 At first an API thread ran every local search itself. A client with 2,000 in flight then made its stream lag, and 40 to 90% were turned away. A stream that lags by 5 ms now hands them to the partitions, as before.
 
