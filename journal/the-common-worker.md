@@ -78,3 +78,38 @@ From about 22 cores the busiest captain's worker gets only half of a core, and i
 | 1.1 | The journal, and reads | Beats |
 
 So 1,000 a second needs about 30 cores at these prices. It would take a base chain's block at a third of its 33 ms, and a voter's block at half of its price.
+
+## Five minutes
+
+These are a release build of 2375584b on a quiet machine, one run each. [The manual](../docs/performance.md#many-ledgers) has the waits. The limit for 300 a second is 5.2 cores, by `models/convoy_costs.py` at the least prices, and the round trips alone take 211 / 266 ms.
+
+| Stage, ms: mean / p50 / p99 | 300 a second | 400 a second |
+|---|---|---|
+| Admitted at the gateway | 1.3 / 0.28 / 16 | 7.3 / 0.71 / 110 |
+| Or admitted and pulled | 149 / 150 / 257 | 182 / 166 / 587 |
+| Back in a decided block | 321 / 332 / 511 | 464 / 417 / 1,775 |
+| - waiting for the beat | 54 / 48 / 198 | 59 / 50 / 294 |
+| - built and sent | 4 / 3.2 / 21 | 8.2 / 5.9 / 44 |
+| - on its way to a validator | 51 / 49 / 103 | 63 / 57 / 182 |
+| - executed | 5.4 / 3.6 / 32 | 11 / 6.7 / 79 |
+| - 1b synced | 4.3 / 2.4 / 35 | 15 / 3.8 / 153 |
+| - polka | 77 / 71 / 150 | 96 / 86 / 293 |
+| - 2a synced | 3.9 / 2.1 / 33 | 15 / 3.4 / 151 |
+| The machine, %: computing, kernel, disk, idle | 56, 15, 6, 23 | 63, 15, 8, 13 |
+| Threads waiting for a core | 23 | 34 |
+| A validator's cores: half, 90%, the last | 0.27, 0.78, 1.2 | 0.3, 0.87, 1.2 |
+| For each bundle: ms of CPU, blocks, messages, signatures | 74, 1.5, 145, 76 | 62, 1.2, 125, 69 |
+
+- **The machine is busy**, at four times the limit's CPU. The last validator is the host with the most ledgers and the largest captain.
+- At 300 the slowest 1% are pulls, half of them from the farthest region. The beat was near its longest, which alone takes half of the 184 ms that the target leaves above the round trips.
+- At 400 the slowest came together, around second 170, and the syncs' tail is five times as long. The cause isn't traced. Snapshots and the logs' own writes are the first suspects.
+- Each run had about 320 votes for handoffs, and 90 to end a tenure that had lasted twice its time. So some captains don't hand off by themselves, probably those that have no equally well placed successor.
+
+`tessera` at 25,000 a second ran in turn with 970b2166, both as release builds, for 25 s:
+
+| | p50 / p99, ms | Turned away | Validators' and gateways' cores |
+|---|---|---|---|
+| 970b2166 | 1,656 / none, 434 / 1,277, 418 / 845 | 20,365, 0, 0 | 25.6, 25.2, 25.0 |
+| 2375584b | 566 / 1,565, 444 / 1,419, 423 / 2,084 | 0, 0, 0 | 24.4, 24.9, 25.5 |
+
+It is no dearer, but its tail is longer in two pairs of three. The election with which a flood leaves the convoys is the likely cause.
