@@ -96,7 +96,7 @@ impl<A: Application, D: Disk> Replica<A, D> {
                 Taking::Lacks(voter, vote) => {
                     if self.offers.find(&vote.block).is_none() {
                         self.offers.accept(vote, false);
-                        self.fetcher.hint(&self.cx, voter);
+                        self.fetcher.ask_holder(voter);
                         self.schedule.want_tick();
                     }
                     return Offered::Nothing;

@@ -27,6 +27,8 @@ pub(crate) struct Fetcher {
     sources: Sources,
     /// A validator that has shown that it knows more.
     hint: Option<Identity>,
+    /// A voter that may be the only one with the block.
+    holder: Option<Identity>,
     asked: Option<Identity>,
     /// From when that peer's silence is a reason to ask another. It is none if the peer was silent already, and was asked
     /// for want of a better one, or while earlier answers may be filling the link.
@@ -105,6 +107,11 @@ impl Fetcher {
         if cx.members.is_validator(&peer) && !self.hint.is_some_and(is_nearer) {
             self.hint = Some(peer);
         }
+    }
+
+    /// Unlike a hint, it is asked next even if others are nearer.
+    pub fn ask_holder(&mut self, voter: Identity) {
+        self.holder = Some(voter);
     }
 
     /// A new follower's first booking waits, so it starts from whoever answers first. One that starts afresh isn't new.
@@ -289,8 +296,8 @@ impl Fetcher {
             |peer: &&Identity| **peer != cx.me && !self.tried.contains(peer) && !detector.is_suspected(cx, peer);
         let feeder = question.feeders.iter().find(is_untried).copied().filter(|_| !draws);
         let hint = hint.filter(|hint| feeder.is_none_or(|feeder| cx.round_trip_to(hint) <= cx.round_trip_to(&feeder)));
-        let peer =
-            self.helper.or(hint).or(feeder).or(speaker).unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
+        let peer = self.holder.take().filter(|holder| *holder != cx.me).or(self.helper).or(hint).or(feeder).or(speaker);
+        let peer = peer.unwrap_or_else(|| self.sources.next(cx, detector, is_absent));
         self.tried.extend(feeder.filter(|&feeder| feeder == peer));
         if self.inquiry.is_answering(detector, &peer) {
             detector.probe(cx, outbox, detector.overdue_at(cx, &peer).is_none().then_some(peer));
