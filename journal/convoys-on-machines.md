@@ -50,6 +50,8 @@ So no rate was prompt, although a bundle's CPU fell from 791 ms to 424. Later ru
 All histories passed but four of the last run, and its five of the added load. In the four, 2 to 8 pools lacked units 61 s after the load. They were probably still on their way, as the network had not recovered, but that wasn't shown. Why the other five failed wasn't read.
 [Stalls of many partitions](many-stalls.md) has the cause of both collapses.
 
+The missing units didn't reproduce on one machine with b3519528. 12x40 was offered 3,000 a second for 15 s twice, and 1,000 once, and committed 317, 482 and 660 a second. All three histories passed, with their pools read 61, 180 and 61 s later.
+
 ## With helper threads, and turns at elections
 
 The same four questions were put to a second set of 30 machines, since only they can show whether the remedies hold at full size. A fifth was whether the best prompt rate lasts for five minutes.
