@@ -22,7 +22,7 @@ spec:
       automountServiceAccountToken: false
       containers:
         - name: archive
-          image: chimera:0.5.0
+          image: chimera:0.6.0
           args: [archive, --config, /etc/chimera/archive.toml]
           ports:
             - { name: api, containerPort: 8080 }

@@ -23,7 +23,7 @@ spec:
       automountServiceAccountToken: false
       initContainers:
         - name: keygen
-          image: chimera:0.5.0
+          image: chimera:0.6.0
           workingDir: /var/lib/chimera
           # Whenever the kubelet applies fsGroup, it lets the group write to the key.
           command: [sh, -c, "test -e pod.gateway.key || chimera keygen gateway pod && chmod 600 pod.gateway.key"]
@@ -35,7 +35,7 @@ spec:
             - { name: data, mountPath: /var/lib/chimera }
       containers:
         - name: gateway
-          image: chimera:0.5.0
+          image: chimera:0.6.0
           args: [gateway, --config, /etc/chimera/gateway.toml]
           ports:
             - { name: api, containerPort: 8080 }

@@ -16,7 +16,7 @@ spec:
   automountServiceAccountToken: false
   containers:
     - name: shell
-      image: chimera:0.5.0
+      image: chimera:0.6.0
       command: [sleep, infinity]
       securityContext:
         allowPrivilegeEscalation: false

@@ -24,7 +24,7 @@ spec:
       automountServiceAccountToken: false
       containers:
         - name: validator
-          image: chimera:0.5.0
+          image: chimera:0.6.0
           args: [validator, --config, /etc/chimera/validator.toml]
           ports:
             - { name: peers-tcp, containerPort: 7400, protocol: TCP }

@@ -23,7 +23,8 @@ use crate::trunk::TRUNK_BYTES;
 use crate::{FRAME_BYTES_MAX, Trunk, UNKNOWN_PEER_BYTES_MAX};
 
 const MAGIC: &[u8; 7] = b"CHIMERA";
-/// Programs that differ in this don't speak to each other. 0.1.0 has 1, 0.2.0 and 0.3.0 have 2, 0.4.0 has 3, and 0.5.0 has 4.
+/// Programs that differ in this don't speak to each other.
+/// 0.1.0 has 1, 0.2.0 and 0.3.0 have 2, 0.4.0 has 3, 0.5.0 has 4, and 0.6.0 has 5.
 pub(crate) const PROTOCOL: u8 = 5;
 pub(crate) const PREAMBLE_BYTES: usize = 40 + TRUNK_BYTES;
 const HEADER_BYTES: usize = 21;

@@ -10,7 +10,7 @@ use crate::files::{self, Existing, PRIVATE, Stored};
 
 pub const NAME: &str = "node.toml";
 /// Raise it in every release that writes anything which the one before would misread.
-/// 0.1.0 and 0.2.0 wrote 1, 0.3.0 wrote 2, 0.4.0 wrote 3, and 0.5.0 wrote 4.
+/// 0.1.0 and 0.2.0 wrote 1, 0.3.0 wrote 2, 0.4.0 wrote 3, 0.5.0 wrote 4, and 0.6.0 wrote 5.
 const FORMAT: u32 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
