@@ -36,7 +36,7 @@ These are single runs of `benchmarks/pull-funnel` in the profile `quick`, on six
 
 The marketplace that follows one holder books in one partition, and its refusals cost the same with 298 holders as with 4. So what is left in the other rows is not the holders. With 2,000 bookings in flight in 298 partitions, a block has two or three, and costs each validator 1 to 1.3 ms on that machine. Placed stock suffers as much. A rush needs two blocks in each partition at least, one to tell it of the pool and one for its refusals.
 
-[The timings](../docs/timings.md#a-rush-from-many-partitions) have `benchmarks/rush`. With the atlas alone, on eight starved cores, that overloaded the network, and losers waited 4 to 7 s at the median. With the third column's build they wait 0.6 s. Other traffic's p99 rises by 11 to 24%, where the aim was under 10%, and its median by 60 to 80 ms. On those eight cores the last build's losers still waited 3 s, and the others' p99 rose by 261%.
+[The timings](../docs/internals/timings.md#a-rush-from-many-partitions) have `benchmarks/rush`. With the atlas alone, on eight starved cores, that overloaded the network, and losers waited 4 to 7 s at the median. With the third column's build they wait 0.6 s. Other traffic's p99 rises by 11 to 24%, where the aim was under 10%, and its median by 60 to 80 ms. On those eight cores the last build's losers still waited 3 s, and the others' p99 rose by 261%.
 
 ## What went wrong
 

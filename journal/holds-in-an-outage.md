@@ -8,7 +8,7 @@ so a traveler who abandoned the change had nothing.
 
 ## The rules
 
-[The protocol](../docs/protocol.md#holds-in-an-outage) has them. Each simpler variant breaks something:
+[The protocol](../docs/internals/protocol.md#holds-in-an-outage) has them. Each simpler variant breaks something:
 
 | Variant | What goes wrong |
 |---|---|

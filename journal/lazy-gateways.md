@@ -34,7 +34,7 @@ So most of it was not the pairings. Counters by reason showed where the turns ca
 
 The rest was not measured apart, and the last two rows flatter it, since the overloaded network had a longer beat.
 
-- Blocks that nobody waits for are [verified later](../docs/tuning.md#what-a-gateway-verifies), and all that are due share one check.
+- Blocks that nobody waits for are [verified later](../docs/internals/tuning.md#what-a-gateway-verifies), and all that are due share one check.
 - One validator of the anchor feeds a gateway in all of its partitions. Before, each partition had drawn its own.
 - A product of pairings has one factor for each digest, and its first equation needs no weight. That serves validators too.
 - A base chain's decision comes from the aggregator, the feeder and the leader, and no longer from the next two leaders. A copy or a plain heartbeat takes no turn.

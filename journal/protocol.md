@@ -4,7 +4,7 @@
 
 A bundle has legs on ledgers that different companies govern, each with its own weighted validators. All legs must
 commit or none, thousands of times a second, often on the same few rooms. No ledger may lose control of its own
-inventory because a partner is down or dishonest. [docs/protocol.md](../docs/protocol.md) has the rules that we ended
+inventory because a partner is down or dishonest. [docs/internals/protocol.md](../docs/internals/protocol.md) has the rules that we ended
 with; this entry says why.
 
 ## Option 1: two-phase commit over relayed messages

@@ -1,4 +1,4 @@
-//! Fuzz targets. Each takes any bytes, and panics only if it has found a bug. `docs/testing.md` says how to run them.
+//! Fuzz targets. Each takes any bytes, and panics only if it has found a bug. `README.md` says how to run them.
 
 mod bend;
 mod certificates;

@@ -1,6 +1,6 @@
 //! Chained Heterogeneous Paxos for one partition, as a state machine with no clock, thread or socket.
 //!
-//! `docs/protocol.md` and this crate's `README.md` describe the protocol. The rules that safety rests on are in `safety`;
+//! `docs/internals/protocol.md` and this crate's `README.md` describe the protocol. The safety rules are in `safety`;
 //! all the rest decides who proposes what, and moves blocks and votes around.
 //!
 //! A driver repeats one turn:

@@ -1,4 +1,4 @@
-"""A network of separate companies, set up step by step as docs/operations.md says.
+"""A network of separate companies, set up step by step as docs/setup.md says.
 
 Each validator, operator and marketplace has its own folder, with its own keys, tokens, copy of the genesis and cache.
 """

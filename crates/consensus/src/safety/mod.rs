@@ -1,6 +1,6 @@
 //! All that agreement rests on. Nothing here reads a clock, sends a message or touches a disk.
 //!
-//! Rules are cited by their numbers under "Voting" in `docs/protocol.md`. What a peer sends is refused if it is wrong.
+//! Rules are cited by their numbers under "Voting" in `docs/internals/protocol.md`. A peer's wrong message is refused.
 //! What must hold of this replica's own state is asserted, in release builds too.
 
 pub mod acceptor;

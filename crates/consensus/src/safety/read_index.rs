@@ -1,4 +1,4 @@
-//! When a linearizable read may be answered, as "Reads" in `docs/protocol.md` has it.
+//! When a linearizable read may be answered, as "Reads" in `docs/internals/protocol.md` has it.
 //!
 //! A block that was decided before a read began is locked by a quorum, so any other quorum holds a correct validator
 //! whose lock is at least that high. A read is therefore fresh once a quorum has answered with heights that this replica
