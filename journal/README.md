@@ -141,6 +141,7 @@ Each file records one decision or check: the problem, the options with their num
 - [The reference layout](reference-layout.md): three ledgers on 30 machines, stage by stage.
 - [Separate machines](separate-machines.md): the first runs on more than one.
 - [One machine](one-machine.md): what the work for separate machines cost there.
+- [The figures of 0.2.0 to 0.5.0](figures-up-to-0.5.0.md), and [their timings of single features](timings-up-to-0.5.0.md).
 - [The figures of 0.1.0](figures-of-0.1.0.md), and [the baseline](baseline.md) that later versions are measured against.
 - [Mysticeti](mysticeti.md): a comparison, and why the first was wrong.
 - [A block's cost](block-cost.md), and [its roofline](block-roofline.md).

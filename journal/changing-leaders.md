@@ -42,7 +42,7 @@ The builds before and after the first, second and last of these, in turn on Zen 
 | Its region cut off | 2,832, 1,823, 1,884 | 3,086, 1,956, 2,072 | 1,101, 862, 1,893 | 1,338, 1,298, 1,430 |
 
 The 1,893 was on a base chain. Two faults that could explain it were fixed afterwards: answers from before a false alarm still counted as
-signs of life, and a gateway kept asking a hub that it had never heard. [Performance](../docs/performance.md#faults) has the current figures.
+signs of life, and a gateway kept asking a hub that it had never heard. [Performance](figures-up-to-0.5.0.md#faults) has the current figures.
 
 ## Nearly a third falls silent
 

@@ -39,7 +39,7 @@ The median CPU time is 2.5% higher, which is within the old program's range. In 
 
 ## Before the release
 
-2e19c514 and b259ffff ran in turn in the same way, each time on three ledgers and then on twelve. b259ffff lacks the last fixes of surveys, closures, recoveries and early answers. All twelve histories passed. [The manual](../docs/performance.md#on-one-machine) has the runs on three ledgers, which show no cost.
+2e19c514 and b259ffff ran in turn in the same way, each time on three ledgers and then on twelve. b259ffff lacks the last fixes of surveys, closures, recoveries and early answers. All twelve histories passed. [The manual](figures-up-to-0.5.0.md#on-one-machine) has the runs on three ledgers, which show no cost.
 
 On twelve the command was `benchmarks/measure --workload combinations --seconds 20 --check --audit-after 0 --network 12x40 --rate 30 --marketplaces 1`. Waits are p50 / p99 in ms.
 

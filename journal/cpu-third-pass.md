@@ -66,7 +66,7 @@ two seconds later, where 0.1.0 kept about 250. On `tessera` the differences come
 
 ## Where it stands
 
-f1b3384, 207feaa and Mysticeti ran in turn on the quiet machine. [The manual](../docs/performance.md#on-one-machine) has the runs. Mysticeti was 885ae9f, bound to loopback, with
+f1b3384, 207feaa and Mysticeti ran in turn on the quiet machine. [The manual](figures-up-to-0.5.0.md#on-one-machine) has the runs. Mysticeti was 885ae9f, bound to loopback, with
 the reference round trips added at the receiver. Each transaction was timed only by the validator that made it, over 10 s that began 2 s into the load. With 130,000/s offered it
 committed 139,400 in that time, since it was working off a backlog. Its limit wasn't looked for.
 

@@ -2,7 +2,7 @@
 
 I went through every map, set and counter that a long-lived struct has, in `consensus`, `node`, `gateway`, `net`, `store`, `inventory` and `client`, by listing their fields and
 reading the uses of those keyed by an identity or a number. A second reading took in pulls, caps, the directory of ledgers, the transport and the commands
-that run for long. The [drill](../docs/internals/timings.md#over-years) and heap profiles of it are the only tests of that.
+that run for long. The [drill](timings-up-to-0.5.0.md#over-years) and heap profiles of it are the only tests of that.
 
 ## Given an end
 

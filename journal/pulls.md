@@ -61,7 +61,7 @@ inventory's `measure` example. The least were 2.50 and 2.48 µs.
 
 ## Later measurements
 
-[The timings](../docs/internals/timings.md#shared-pools-caps-and-same_units) have ordinary bundles beside the rush, and the later refusals are as fast as those. At first both had a p99 of 530 to 710 ms.
+[The timings](timings-up-to-0.5.0.md#shared-pools-caps-and-same_units) have ordinary bundles beside the rush, and the later refusals are as fast as those. At first both had a p99 of 530 to 710 ms.
 That was the load generator's garbage collector, and without it they have 310 to 340.
 
 A booking used to visit the other partitions of all its ledgers, and would wait 3 s for a silent one even if it named no shared pool of that ledger. It now visits only those that could help.

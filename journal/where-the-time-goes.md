@@ -87,7 +87,7 @@ A busy partition also takes two threads now. It has its own worker, while the co
 
 ## Twelve ledgers on one machine
 
-This is the ladder of [the manual](../docs/bench.md#standard-runs) with `--patience-ms 8000`, on 32 quiet cores and without link-time optimization. 970b2166 and d3f85e15, which times its stages and has no convoys yet, ran in turn three times.
+This is the ladder of [the manual](../docs/internals/benchmarks.md#standard-runs) with `--patience-ms 8000`, on 32 quiet cores and without link-time optimization. 970b2166 and d3f85e15, which times its stages and has no convoys yet, ran in turn three times.
 Both are prompt at 75 a second, and neither at 100. So the timing costs nothing that shows. Every history passed, though with no wait for pulled units to come home.
 
 | Offered a second | Build | Popular, p50 / p99 | Rare | Validators' and gateways' cores |
