@@ -2,8 +2,8 @@
 
 import time
 
-from operators_site import need, said
 from restore_steps import collect, note, put_on_sale, save, start_all
+from sites import need, said
 
 
 def recover_again(net, orders, plans):

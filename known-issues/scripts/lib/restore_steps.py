@@ -1,4 +1,4 @@
-"""The steps of docs/backups.md and docs/recovery.md of 0.4.0, on a site of operators_site.py."""
+"""The steps of docs/backups.md and docs/recovery.md of 0.4.0, on a site of sites.py."""
 
 import csv
 import json
@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from operators_site import need, said
+from sites import need, said
 
 VERBOSE = "--verbose" in sys.argv
 

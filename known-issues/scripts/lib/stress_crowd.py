@@ -8,6 +8,8 @@ import select
 import socket
 import time
 
+from record_net import operate
+
 
 def leg(ledger, *pools, **fields):
     return {"ledger": ledger, "pools": list(pools), "count": 1, **fields}
@@ -161,5 +163,5 @@ def lone_gateway(net):
 
 def share(net, ledger, pools, units, **rules):
     """Stocks shared pools on the base chain."""
-    net.operate(ledger, "stock", pools=pools, units=f"0-{units - 1}", partition=ledger)
-    net.operate(ledger, "set_rules", pools=pools, rules={"shared": True, **rules})
+    operate(net, ledger, "stock", pools=pools, units=f"0-{units - 1}", partition=ledger)
+    operate(net, ledger, "set_rules", pools=pools, rules={"shared": True, **rules})

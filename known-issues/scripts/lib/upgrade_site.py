@@ -6,10 +6,10 @@ import signal
 from contextlib import contextmanager
 from pathlib import Path
 
-import operators_site
-from operators_site import CONTROL, equal, main, need, said, until  # noqa: F401
+import sites
+from sites import CONTROL, equal, main, need, said, until  # noqa: F401
 
-NEW = operators_site.BINARY
+NEW = sites.BINARY
 
 
 def release(version):
@@ -24,7 +24,7 @@ def release(version):
 
 def use(program):
     """From now on every command and every start has this program."""
-    operators_site.BINARY = program
+    sites.BINARY = program
 
 
 def key():
@@ -101,5 +101,5 @@ def add_ledger(s, name, weights, approvers, by):
 def site(version, weights, accounts=("tessera",), *flags):
     need(NEW.exists(), "no target/release/chimera")
     use(release(version) if version else NEW)
-    with operators_site.site(weights, accounts, *flags) as s:
+    with sites.site(weights, accounts, *flags) as s:
         yield s

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from operators_site import BINARY
+from sites import BINARY
 from trips.load import PARTITIONS, Json, Load, home_of, is_change
 
 # Any gateway finishes a change that has been open for 15 s.

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from operators_site import Party, Site
+from sites import Party, Site
 from trips.audit import Lies, feed
 from trips.load import NIGHTS, PARTITIONS, Json, Load
 

@@ -5,7 +5,7 @@ import time
 from random import Random
 
 import restore_steps
-from operators_site import Party, Site
+from sites import Party, Site
 from trips.load import Load
 
 HOTEL = "abcd"

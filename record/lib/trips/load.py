@@ -14,7 +14,7 @@ from random import Random
 from threading import Event
 from typing import Any
 
-from operators_site import Party, Site, need
+from sites import Party, Site, need
 
 Json = dict[str, Any]
 ACCOUNT, FINAL, TRAVELERS = "tessera", ("committed", "refused", "ok"), 6
