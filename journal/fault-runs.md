@@ -1,6 +1,6 @@
 # Fault runs
 
-Runs of release builds, by a tester who wrote none of the system. **The checker found no violation, and no certified booking was lost.**
+Runs of release builds, by a tester (a model) that wrote none of the system. **The checker found no violation, and no certified booking was lost.**
 Two runs failed: one on a [stall](#a-stall-with-a-third-silent), and one on a [slow recovery](#a-wipe-on-a-saturated-machine). Each passed once the system was fixed.
 No failed run was repeated on the same build, and no limit was changed. [Some targets are missed](#what-was-slow) when the machine is slow.
 

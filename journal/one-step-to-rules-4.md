@@ -54,7 +54,7 @@ Consent to later rules is again tested only between older ones, since there is n
 
 ## Replaying what 0.3.0's tests make
 
-The fixtures cover few paths, so a reviewer once had the harness of 0.3.0 write down every block of its 342 inventory tests,
+The fixtures cover few paths, so a model once had the harness of 0.3.0 write down every block of its 342 inventory tests,
 and executed those on the code with rules 4. All 118,013 blocks (211 of rules 1, 9,882 of rules 2) gave the same results,
 footprints and extracts, and 34,551 snapshots had the same bytes and could be restored. Of the 19,790 chains, 27 were cut short
 at a block that 0.3.0 can't replay either, since their tests reach into the state or lower the budget of work.

@@ -13,7 +13,7 @@ The first set of machines left a third question, for a second set of the same si
 
 ## Method
 
-The program is 0.5.0 with [its own times for the stages](../docs/monitoring.md#stages), built with `--profile quick`, so without link-time optimization. `benchmarks/machines` ran it on the reference layout, with an MTU of 1,500, 0.1% loss
+The program is 0.5.0 with [its own times for the stages](../docs/internals/benchmarks.md#stages), built with `--profile quick`, so without link-time optimization. `benchmarks/machines` ran it on the reference layout, with an MTU of 1,500, 0.1% loss
 and one marketplace, and `benchmarks/table` printed the tables below. Generators gave up after 8 s. The machines are virtual AMD EPYC ones, whose traffic goes through a tunnel on their own cores, and hosts took back up to half of single ones.
 v01 to v05 are the validators' machines in us-east, and eu-west, us-west, eu-central and ap-northeast follow with five each. g1 to g5 are the gateways', in that order. Runs last 20 s unless it says otherwise.
 

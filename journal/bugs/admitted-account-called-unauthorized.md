@@ -1,6 +1,6 @@
 # An account that had just been admitted was called unauthorized, or invalid
 
-**Found** on real processes, by a developer (a model) who sent requests just after the last `admit_account` was answered.
+**Found** on real processes, by a model that sent requests just after the last `admit_account` was answered.
 
 **How it showed.** For a fraction of a second, bookings and feeds got `unauthorized`, and a `latest` `read_account` got `invalid`. Clients retry neither.
 

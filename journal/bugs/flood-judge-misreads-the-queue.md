@@ -1,6 +1,6 @@
 # The judge of floods didn't know when its victim was in a leader's queue
 
-**Who found it.** A developer found the false accusation in a sweep of seeds, and a tester read the gap in the code. Both are models.
+**Who found it.** One model found the false accusation in a sweep of seeds, and another read the gap in the code.
 
 **How it showed.** At 59b7777f, seed 1181 failed with "P7: a batch waited for 3 of another account's". Later commits give that seed another run.
 Apart from that, once a victim had been sealed again, nothing after its backlog's last block was judged, whether or not it had been turned away.

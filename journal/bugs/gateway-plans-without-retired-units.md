@@ -1,6 +1,6 @@
 # A gateway planned a change with less room than `max_units` left
 
-**Found by** the developer (a model) of [the fix that caused it](limit-credits-retired-units-twice.md). A test of a gateway's mirror has confirmed it.
+**Found by** the model of [the fix that caused it](limit-credits-retired-units-twice.md). A test of a gateway's mirror has confirmed it.
 
 **How it showed.** An account at its limit of four rooms changed them all, just after one of their pools was retired. The gateway planned to pull an option of two rooms, though the block would have allowed the first choice of four.
 If only the larger option had units, it would have let the change be refused. That lasts until the recount, which rests for a second for every 8,192 records.

@@ -1,6 +1,6 @@
 # An operator's gateway was ready while it lagged on its solo chain
 
-**Found** on real processes by a developer (a model), from a tester's lead.
+**Found** on real processes by a model, from a tester's lead.
 
 **How it showed.** With rail dark, a hotel gateway missed 4,000 solo blocks. It said `ready` for most of the 25 s in which it caught up and could serve nothing of that partition.
 

@@ -12,4 +12,4 @@
 
 **Test.** `a_partition_that_had_caught_up_is_awaited_again_once_it_has_been_behind_for_seconds` in `gateway/src/router/mod.rs`.
 
-**It came back.** A later change kept every process ready once it had caught up, and deleted that test. A reviewer (a model) found it. A gateway that serves no partition is unready again, which `a_gateway_that_lags_in_every_partition_is_unready_until_it_serves_one` shows. One that serves any stays in service.
+**It came back.** A later change kept every process ready once it had caught up, and deleted that test. A model found it. A gateway that serves no partition is unready again, which `a_gateway_that_lags_in_every_partition_is_unready_until_it_serves_one` shows. One that serves any stays in service.

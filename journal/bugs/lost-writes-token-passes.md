@@ -1,6 +1,6 @@
 # A read with a lost write's token passed without that write
 
-**Found by** a developer (a model), by reading.
+**Found by** a model, by reading.
 
 **How it showed.** After a recovery, a read with the token or certificate of a lost write got `behind` until the chain was as long again. Then it was answered without the write.
 

@@ -1,6 +1,6 @@
 # A partner's return took gateways out of service together
 
-**Found** on real processes by a developer (a model), from a tester's lead.
+**Found** on real processes by a model, from a tester's lead.
 
 **How it showed.** Rail was cut off for four minutes, and made 5,000 large solo blocks. When it returned, up to all five other gateways failed `/readyz`, as `stuck_disk` or `stalled`, for 4 to 20 s on a busy machine.
 A load balancer would have stopped the hotel's base chain with them.

@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found** by a developer (a model) who had made [catching up end at all](catching-up-needs-a-megabit.md) on such a link.
+**Found** by a model that had made [catching up end at all](catching-up-needs-a-megabit.md) on such a link.
 
 **How it shows.** A new gateway behind 1 Mbit/s copies a state of 11 MB while 20 bookings a second go on. The link needs 141 s for that. Four runs took 342 to 427 s, and 43 to 53 MB.
 

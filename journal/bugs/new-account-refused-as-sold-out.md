@@ -1,6 +1,6 @@
 # A new account's first booking was refused as sold out
 
-**Found** on real processes, by a developer (a model) who booked just after the last `admit_account` was answered.
+**Found** on real processes, by a model that booked just after the last `admit_account` was answered.
 
 **How it showed.** A booking of a shared pool got a final `sold_out`, with 1,000 free units in a partition whose ledgers had all admitted the account.
 

@@ -1,6 +1,6 @@
 # A lost write's token passed if it had the form of 0.2.0
 
-**Found by** a developer (a model), as a limit of the fix in `lost-writes-token-passes.md`.
+**Found by** a model, as a limit of the fix in `lost-writes-token-passes.md`.
 
 **How it showed.** After a recovery, a read with such a token got `behind` until the chain was as long again, and was then answered without the write.
 

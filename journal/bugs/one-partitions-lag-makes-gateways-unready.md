@@ -1,6 +1,6 @@
 # One partition's lag took all gateways out of service
 
-**Found** on real processes by a tester (a model), with `return-makes-default-gateways-unready`. A developer (a model) had read that an overload would do the same.
+**Found** on real processes by a tester (a model), with `return-makes-default-gateways-unready`. A model had read that an overload would do the same.
 
 **How it showed.** When rail returned, all gateways that held both operators' keys failed `/readyz` at once, as "catching up with hotel+rail". A load balancer would have stopped the hotel's base chain, which they could serve.
 

@@ -1,6 +1,6 @@
 # A partition that was opened between two recoveries stalls when it opens again
 
-**Found by** a developer (a model), in the test of [another fix](token-of-opening-between-recoveries-passes.md).
+**Found by** a model, in the test of [another fix](token-of-opening-between-recoveries-passes.md).
 
 **Cause.** Both recoveries from one backup begin the same epoch. The last votes have the lost opening's votes of that epoch, so the validators abstain in the new one.
 

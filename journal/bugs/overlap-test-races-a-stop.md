@@ -1,6 +1,6 @@
 # A test of `overlap` raced a validator's last vote
 
-**Found by** a developer (a model), who repeated the gateway's tests on a loaded machine.
+**Found by** a model, which repeated the gateway's tests on a loaded machine.
 
 **How it showed.** `a_reader_who_accepts_overlap_sees_the_bundle_booked_while_rail_is_dark` gave up in 8 of 21 runs, at load averages over 100, before it had checked anything.
 

@@ -1,6 +1,6 @@
 # An account's own pulls used up a solo ledger's quota
 
-**Found by** a developer (a model), while fixing [a similar bug](recalls-use-up-solo-quota.md). A test of the state machine has confirmed it.
+**Found by** a model, while fixing [a similar bug](recalls-use-up-solo-quota.md). A test of the state machine has confirmed it.
 
 **How it showed.** An account signed pulls of units into a solo partition, which no gateway does. Each arrival took a solo block there, until the ledger was restricted.
 

@@ -1,6 +1,6 @@
 # A recovery left the revocations that didn't fit its block to the operator
 
-**Found by** a developer (a model), as a limit of its own fix.
+**Found by** a model, as a limit of its own fix.
 
 **How it showed.** With over 1.5 MiB of revocations that shared partitions lacked, the plan only counted the rest. Their bookings stood until the operator repeated them.
 

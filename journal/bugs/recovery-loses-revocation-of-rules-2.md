@@ -1,6 +1,6 @@
 # A recovery loses an acknowledged revocation from under rules 2 (open)
 
-**Found by** a developer (a model), as a limit of the fix in `recovery-loses-acknowledged-revocation.md`.
+**Found by** a model, as a limit of the fix in `recovery-loses-acknowledged-revocation.md`.
 
 **How it shows.** So far only in a test. Pools are revoked under rules 2. A shared partition acknowledges that, and is then recovered from before it, while the base chain is recovered from after it. The bookings stand again.
 

@@ -1,6 +1,6 @@
 # A partner's return had two more ways to make gateways unready
 
-**Found** by a developer (a model) who read the code for other causes of [the same symptom](one-partitions-lag-makes-gateways-unready.md).
+**Found** by a model that read the code for other causes of [the same symptom](one-partitions-lag-makes-gateways-unready.md).
 
 **How it showed.** Only in unit tests. A gateway with both operators' keys was unready whenever a long merge kept its thread busy for 5 s. So was each gateway that had started during the outage, until it had caught up with the returning ledger.
 Other gateways stayed ready for the whole outage even if the partition's thread hung.

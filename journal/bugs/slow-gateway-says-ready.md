@@ -1,6 +1,6 @@
 # A gateway that alone was too slow said that it was ready
 
-**Found** by a developer (a model), as the cost of [an earlier fix](one-partitions-lag-makes-gateways-unready.md), which had weakened the promise of 503 while catching up.
+**Found** by a model, as the cost of [an earlier fix](one-partitions-lag-makes-gateways-unready.md), which had weakened the promise of 503 while catching up.
 
 **How it showed.** In a unit test, a gateway that had never been away stayed ready however far it fell behind in one partition. A slow processor, a narrow link or a cut too short to notice would all do that.
 

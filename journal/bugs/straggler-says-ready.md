@@ -1,6 +1,6 @@
 # A gateway that was the last to catch up after an outage said that it was ready
 
-**Found** by a developer (a model), as what [an earlier fix](slow-gateway-says-ready.md) had left of the promise of 503 while catching up.
+**Found** by a model, as what [an earlier fix](slow-gateway-says-ready.md) had left of the promise of 503 while catching up.
 
 **How it showed.** A gateway on a narrow link fell behind just after rail's return. It answered `behind` in hotel+rail, and `/readyz` said `ready` all the while, though another gateway was up to date.
 

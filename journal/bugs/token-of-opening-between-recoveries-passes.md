@@ -1,6 +1,6 @@
 # A lost write's token passed if its partition had opened between two recoveries from one backup
 
-**Found by** a developer (a model), as a limit of [an earlier fix](token-of-lost-opening-passes.md).
+**Found by** a model, as a limit of [an earlier fix](token-of-lost-opening-passes.md).
 
 **Cause.** Tokens told a side's openings apart by their epochs, and both recoveries had begun the same one.
 

@@ -1,6 +1,6 @@
 # A lost write's token passed after a second recovery from one backup
 
-**Found by** a developer (a model), as a limit of the fix in `lost-writes-token-passes.md`.
+**Found by** a model, as a limit of the fix in `lost-writes-token-passes.md`.
 
 **How it showed.** A ledger was recovered, took a booking, and was recovered from the same backup again. A read with that booking's token or certificate was then answered without it.
 

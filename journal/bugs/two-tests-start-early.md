@@ -1,6 +1,6 @@
 # Two tests went on before what they needed had happened
 
-**Found by** a developer (a model), who repeated the tests on a loaded machine, with threads and new processes held up at random for up to 350 ms.
+**Found by** a model, which repeated the tests on a loaded machine, with threads and new processes held up at random for up to 350 ms.
 
 | Test | How it showed | Cause | It now waits for |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A gateway that had missed a decision denied a later admission
 
-**Found by** a developer (a model), who repeated the gateway's tests on a loaded machine. `no_ledger_denies_what_its_partner_may_have_admitted_in_a_cut` failed in 6 of 46 runs.
+**Found by** a model, which repeated the gateway's tests on a loaded machine. `no_ledger_denies_what_its_partner_may_have_admitted_in_a_cut` failed in 6 of 46 runs.
 
 **How it showed.** Rail removed an account and admitted it again. The account's next bundle got `unauthorized`, which no client retries.
 
