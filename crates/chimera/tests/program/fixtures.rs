@@ -15,6 +15,11 @@ fn releases() -> Vec<PathBuf> {
     std::fs::read_dir(fixtures).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()).collect()
 }
 
+/// The 6 of 0.6.0.
+fn number(release: &Path) -> u32 {
+    release.file_name().unwrap().to_str().unwrap().split('.').nth(1).unwrap().parse().unwrap()
+}
+
 fn certificate(release: &Path, name: &str) -> Value {
     serde_json::from_slice(&std::fs::read(release.join(format!("certificates/{name}.json"))).unwrap()).unwrap()
 }
@@ -26,7 +31,9 @@ fn old_certificates_verify_and_altered_ones_do_not() {
         let verify = |file: &Path| {
             finish(command(&release).args(["verify", "--genesis", "genesis.json", "--sets", "sets.json"]).arg(file))
         };
-        for name in ["booked", "refused", "cancelled", "moved", "booked-after-handovers"] {
+        let from_0_6_0 = ["counted", "changed"].into_iter().filter(|_| number(&release) >= 6);
+        for name in ["booked", "refused", "cancelled", "moved", "booked-after-handovers"].into_iter().chain(from_0_6_0)
+        {
             verify(&release.join(format!("certificates/{name}.json"))).ok();
             let (mut outcome, altered) = (certificate(&release, name), scratch.path().join("altered.json"));
             outcome["key"] = "another".into();

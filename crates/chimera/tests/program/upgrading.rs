@@ -3,7 +3,8 @@
 //! `fixtures/make-stopped` makes such a network. It has snapshots, open holds, a move on its way, operations without an
 //! answer, and validators that stopped at different blocks. Others were stopped while solo, amid a handover, with added
 //! ledgers, or with transfers between siblings and parts of a cap on their way. From 0.4.0 on they have archives, kept and
-//! amended legs and offers, and the added ledgers have partitions that are open, half open and left.
+//! amended legs and offers, and the added ledgers have partitions that are open, half open and left. From 0.6.0 on they
+//! have counts, added nights and changes of suppliers, of which one is under way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -176,6 +177,9 @@ impl Running {
     /// Every booking is as its key says, and every unit is free in one partition or has one booking.
     fn audit(&self, answers: &[(Operation, Outcome)], now_ms: u64) {
         let mut taken = BTreeMap::<(&str, &str), Vec<(&str, u16)>>::new();
+        let is_given_up = answers.iter().any(|(op, outcome)| {
+            matches!(op, Operation::Book(book) if book.key == "room-midway") && outcome.reason == Some(Reason::GivenUp)
+        });
         for (op, outcome) in answers {
             let Operation::Book(book) = op else { continue };
             let extensions =
@@ -187,6 +191,9 @@ impl Running {
                 "revoked" => BookingState::Revoked,
                 "replaced" => BookingState::Replaced,
                 "confirmed" | "past" => BookingState::Booked,
+                // The gateway gives up a change that it finds open, unless the repeated request is quicker.
+                "midway" if is_given_up => BookingState::Refused,
+                "leaving" if !is_given_up => BookingState::Cancelled,
                 _ => match expires_ms {
                     Some(expires_ms) if expires_ms <= now_ms => BookingState::Expired,
                     Some(_) => BookingState::Held,
@@ -213,7 +220,9 @@ impl Running {
         let network = self.client.network();
         let used = answers.iter().map(|(_, outcome)| outcome.partition.as_deref().unwrap().into());
         let partitions = BTreeSet::from_iter(network.partitions().map(|id| network.partition_name(id)).chain(used));
-        for ((ledger, pool), taken) in taken.into_iter().filter(|((_, pool), _)| *pool != "gone") {
+        // The units of a pool with a count come and go, so refusals show how many it has.
+        taken.retain(|(_, pool), _| *pool != "gone" && !pool.starts_with("counted/"));
+        for ((ledger, pool), taken) in taken {
             let closes = answers.iter().filter_map(|(op, _)| match op {
                 Operation::Close(close) if close.ledger == ledger && close.pools.contains(&pool.into()) => {
                     close.units.as_ref()
