@@ -135,6 +135,11 @@ class Audit:
         self.load.writes.append(Write(ACCOUNT, self.load.new("book", legs=[]), None))
         self.planted = {SAME, ANSWERED, STANDS, VERIFIES, RESUMES, COUNTED}
 
+    async def beside_a_laggard(self) -> None:
+        load, live = self.load, self.load.live_ledgers()
+        bundles = (load.booking(name, load.pools[-1:]) for name in load.partitions if set(name.split("+")) <= live)
+        await load.together(self.commit("ledgers sell while a partner hasn't upgraded", op) for op in bundles)
+
     async def after_upgrade(self, with_lies: bool) -> None:
         load = self.load
         if with_lies:

@@ -40,6 +40,7 @@ class Load(Recorder):
         self.readers: list[Reader] = []
         self.stocked: dict[tuple[str, str], int] = {}
         self.clients: list[asyncio.Task[None]] = []
+        self.victims: set[str] = set()
 
     def partitions_of(self, ledger: str) -> list[str]:
         return [name for name in self.partitions if ledger in name.split("+")]
@@ -56,7 +57,7 @@ class Load(Recorder):
         """Repeats a request for as long as its answer says that this is worth it."""
         deadline = now() + seconds
         while (out := await self.send(who, op, 8000))["status"] not in FINAL and now() < deadline:
-            if out["status"] == "error" and "retry_after" not in out:
+            if out["status"] == "error" and "retry_after" not in out and out["error"]["code"] != "no_connection":
                 break
             await asyncio.sleep(0.3)
         return out
@@ -139,13 +140,17 @@ class Load(Recorder):
         reads += [(n, {"op": "search", "partition": n, "ledger": n, "prefix": ""}, 1, 1) for n in self.net.ledgers]
         await self.together(follow(*read) for read in reads)
 
+    def live_ledgers(self) -> set[str]:
+        rest = self.net.nodes.keys() - self.victims
+        return {ledger for ledger in self.net.ledgers if has_quorum(self.net.weights(ledger), rest)}
+
     async def darken(self) -> int:
         """One ledger loses its quorum, and its partners take units home. Returns how many partitions are then solo."""
         weights, dark = self.net.weights, self.net.ledgers[-1]
         names = sorted(weights(dark), key=lambda name: len(self.net.nodes[name].ledgers))
-        victims = next(names[:n] for n in range(len(names) + 1) if not has_quorum(weights(dark), names[n:]))
-        await asyncio.to_thread(self.net.kill, victims)
-        live = [name for name in self.net.ledgers if has_quorum(weights(name), set(self.net.nodes) - set(victims))]
+        self.victims = next({*names[:n]} for n in range(len(names) + 1) if not has_quorum(weights(dark), names[n:]))
+        await asyncio.to_thread(self.net.kill, self.victims)
+        live = self.live_ledgers()
         sides = [(ledger, name) for name in self.partitions_of(dark) for ledger in name.split("+") if ledger in live]
         await self.together(
             (self.write(ledger, self.move(ledger, name, ledger), 20_000) for ledger, name in sides), 200
