@@ -4,24 +4,21 @@ accounts and the passing of weeks."""
 from __future__ import annotations
 
 import asyncio
-import fcntl
 import itertools
 import json
 import os
 import re
 import shutil
-import struct
 import subprocess
 from time import time as now
 
 from faults import Faults, has_quorum
-from net import Net
+from power import cut_power
 from sites import BINARY
 
 OPERATIONS = ["backups", "recovery", "rotate_keys"]
 FOR_LANES = ["remove_account", "weeks", "upgrade", "addition", "long_outage"]
 OWN_FILE_SYSTEM = ["power", "full_disk"]
-SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2
 
 
 class Operations(Faults):
@@ -297,17 +294,10 @@ class Operations(Faults):
     async def power(self) -> None:
         """All disks lose what was not synced. They are on a file system of this run's own."""
         await self.recover()
-        data, image = self.net.dir / "data", self.net.dir / "data.img"
         await self.load.rush(self.rng.choice([name for name in self.net.partitions if "+" in name]))
-        folder = os.open(data, os.O_RDONLY)
-        assert os.path.ismount(data) and os.fstat(folder).st_dev != os.stat(image).st_dev
         self.busy = True
-        fcntl.ioctl(folder, SHUT_DOWN, struct.pack("I", WITHOUT_FLUSH))
-        os.close(folder)
         self.log("fault", everyone := self.validators() + self.gateways(), action="power")
-        await asyncio.to_thread(self.net.kill, everyone)
-        subprocess.run(["umount", data], check=True)
-        subprocess.run(["mount", "-o", "loop", image, data], check=True)
+        await asyncio.to_thread(cut_power, self.net, everyone)
         self.busy = False
         self.restore()
         await self.wait(3, 8)
@@ -329,10 +319,3 @@ class Operations(Faults):
         self.log("died" if set(codes.values()) - {1} else "exited", codes, codes=codes)
         self.busy = False
         self.restore()
-
-
-def give_own_file_system(net: Net) -> None:
-    net.kill(net.nodes)
-    data, image = net.dir / "data", net.dir / "data.img"
-    subprocess.run(["mkfs.ext4", "-q", "-d", data, image, "3G"], check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(["mount", "-o", "loop", image, data], check=True)

@@ -132,7 +132,11 @@ LIES: list[tuple[str, Callable[[Json], bool], Callable[[Json], object]]] = [
         ),
         lambda out: (out.clear(), out.update(status="pending")),
     ),
-    ("a refusal has a true reason", is_a("book", "blame", status="refused"), lambda out: out.update(reason="given_up")),
+    (
+        "a refusal has a true reason",
+        is_a("book", "blame", reason="unit_unavailable"),
+        lambda out: out.update(reason="given_up"),
+    ),
     (
         "a refusal names the leg that can't be had",
         is_a("book", "blame", reason="unit_unavailable"),

@@ -22,7 +22,7 @@ CERTIFIED = (
 )
 
 
-class Bookings(Judge):
+class Keys(Judge):
     def judge_keys(self) -> None:
         for call in self.calls:
             if call["out"]["status"] == "pending":
@@ -45,6 +45,8 @@ class Bookings(Judge):
                 self.check("one order, which respects real time", is_apart and latest.t0 < write.t1, latest, write)
                 latest = max(latest, write, key=lambda write: write.t0)
 
+
+class Bookings(Keys):
     def judge_bookings(self) -> None:
         for write in self.of_kind("book"):
             op, out, life = write.op, write.out, self.lives.get(write.op["key"])

@@ -5,7 +5,7 @@ import itertools
 from many.bookings import Bookings
 from many.faults import STALL_S
 from many.history import Weights, partition_of
-from many.judge import leavings
+from many.judge import Judge, leavings
 from many.reads import Reads
 from many.units import Units
 
@@ -20,7 +20,22 @@ def margin(a: Weights, b: Weights) -> int:
     return max(rest, 0) * 10_000 // sum(a.values())
 
 
-class Checker(Bookings, Units, Reads):
+class Events(Judge):
+    def judge_events(self) -> None:
+        for name, kind, is_good in (
+            ("what has its quorums goes on", "waited", lambda event: event["seconds"] < STALL_S),
+            ("a certificate verifies", "verified", lambda event: event["code"] == 0),
+            ("a feed adds up to its statement", "statement", lambda event: event["code"] == 0),
+            ("every request is answered in the end", "unanswered", lambda _: False),
+            ("no validator diverges or signs twice", "logged", lambda event: not event["lines"]),
+            ("no process ends by itself", "died", lambda _: False),
+            ("the load itself works", "load failed", lambda _: False),
+        ):
+            for event in self.events[kind]:
+                self.check(name, is_good(event), event)
+
+
+class Checker(Bookings, Units, Reads, Events):
     def judge_errors(self) -> None:
         false_offers = {event["key"] for event in self.events["false offer"]}
         for call in self.calls:
@@ -81,16 +96,3 @@ class Checker(Bookings, Units, Reads):
                         write,
                         voters,
                     )
-
-    def judge_events(self) -> None:
-        for name, kind, is_good in (
-            ("what has its quorums goes on", "waited", lambda event: event["seconds"] < STALL_S),
-            ("a certificate verifies", "verified", lambda event: event["code"] == 0),
-            ("a feed adds up to its statement", "statement", lambda event: event["code"] == 0),
-            ("every request is answered in the end", "unanswered", lambda _: False),
-            ("no validator diverges or signs twice", "logged", lambda event: not event["lines"]),
-            ("no process ends by itself", "died", lambda _: False),
-            ("the load itself works", "load failed", lambda _: False),
-        ):
-            for event in self.events[kind]:
-                self.check(name, is_good(event), event)

@@ -38,6 +38,7 @@ class Clients(Recorder):
             draft = (out.pop("certificate").get("proof") or {}).get("header", {}).get("draft", {})
             if draft.get("height") == out["height"]:
                 out["epochs"] = [link["set"]["epoch"] for link in draft["links"]]
+            out.get("replaced", {}).pop("certificate", None)
         self.track(who, op, out)
         self.note(t0=began, t1=now(), node=node.name, who=who, op=op, out=out, tag=tag)
         return out

@@ -12,6 +12,7 @@ from typing import Any
 from many.history import Weights
 from many.load import Load, name_of
 from net import Json, Net, Node, has_ended
+from power import cut_power
 
 SCENARIOS = [
     "dark",
@@ -185,6 +186,15 @@ class Faults:
         await self.wait(0.02, 0.4)
         await self.act("kill", self.names(False) + self.names(True))
 
+    async def power(self, ledger: str) -> None:
+        """The second cut may fall into the restart."""
+        for _ in range(2):
+            self.restore()
+            self.open(), self.open()
+            await self.wait(0.5, 6)
+            self.log("fault", action="power", names=(everyone := self.names(False) + self.names(True)))
+            await asyncio.to_thread(cut_power, self.net, everyone)
+
     async def gateways(self, ledger: str) -> None:
         for _ in range(3):
             partition = self.open()
@@ -299,12 +309,12 @@ class Faults:
         self.log("flood", began=began, sent=sent, partitions=partitions)
         await asyncio.wait(streams)
 
-    async def rooms(self, ledger: str, is_shared: bool) -> tuple[str, list[str], asyncio.Task[Any]]:
-        """200 rooms that two combinations want. The winners only hold them, so they are fought over again and again."""
+    async def rooms(self, ledger: str, is_shared: bool, width: int = 2) -> tuple[str, list[str], asyncio.Task[Any]]:
+        """200 rooms that combinations want. The winners only hold them, so they are fought over again and again."""
         pool = f"rooms/{next(self.generations)}"
-        partitions = [
-            name_of((ledger, other)) for other in self.rng.sample(sorted(set(self.net.ledgers) - {ledger}), 2)
-        ]
+        others = sorted(set(self.net.ledgers) - {ledger})
+        partners = [*itertools.combinations(others, 1), *itertools.combinations(others * (width > 2), 2)]
+        partitions = [name_of((ledger, *some)) for some in self.rng.sample(partners, min(width, len(partners)))]
         for partition in partitions:
             self.load.use(partition)
         await self.load.add_pool(

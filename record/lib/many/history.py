@@ -30,7 +30,7 @@ def items(holds: list[Json] | None, ledger: str | None = None) -> set[tuple[str,
 
 def partition_of(op: Json) -> str | None:
     return (
-        "+".join(sorted({leg["ledger"] for leg in op["legs"]}))
+        "+".join(sorted({leg["ledger"] for leg in op["legs"] if "keep" not in leg}))
         if op["op"] == "book"
         else op.get("from") or op.get("partition")
     )

@@ -1,9 +1,6 @@
-"""The report, and the lies that are planted in a record to show that the checks can fail."""
+"""The lies that are planted in a record to show that the checks can fail."""
 
-import json
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from pathlib import Path
 from typing import Any
 
 from many.checker import Checker
@@ -12,10 +9,6 @@ from model.state import WAITS
 from net import Json
 
 Lie = Callable[[list[Json], Checker], object]
-
-
-def read(folder: Path) -> list[Json]:
-    return [json.loads(line) for line in (folder / "record.jsonl").open()]
 
 
 def calls(lines: list[Json], kind: str, status: str = "ok", tag: str | None = None) -> Iterator[Json]:
@@ -248,36 +241,3 @@ LIES: list[tuple[str, Lie]] = [
     ),
     ("what has its quorums goes on", first(lambda event: event.update(seconds=31), events("waited"))),
 ]
-
-
-def unnoticed(folder: Path, truth: Checker) -> list[str]:
-    def is_noticed(name: str, plant: Lie) -> bool:
-        plant(lines := read(folder), truth)
-        return any(
-            own == name and len(found) > len(truth.breaches.get(own, ()))
-            for own, found in Checker(lines).breaches.items()
-        )
-
-    return [name for name, plant in LIES if not is_noticed(name, plant)]
-
-
-def judge(folder: Path, plants_lies: bool) -> tuple[bool, str]:
-    checker = Checker(read(folder))
-    if plants_lies:
-        missed = unnoticed(folder, checker)
-        for name, _ in LIES:
-            checker.check("a planted lie is noticed", name not in missed, name)
-    for name, count in sorted(checker.checks.items()):
-        print(f"{count:8} checks {len(checker.breaches.get(name, ())):5} breaches  {name}")
-    for name, breaches in checker.breaches.items():
-        for evidence in breaches[:2]:
-            print(f"\n{name}: {str(evidence)[:2500]}")
-    faults = Counter(event["action"] for event in checker.events["fault"])
-    opened = {life[0]["partition"] for life in checker.lives.values()} - set(checker.weights)
-    slowest = max(checker.events["waited"], key=lambda event: event["seconds"])
-    return not checker.breaches, (
-        f"{len(checker.calls)} requests, {len(checker.lives)} bookings, {len(opened)} shared partitions, "
-        f"{len(checker.events['switch'])} switches, {len(checker.of_kind('set_validators'))} handovers, "
-        f"{sum(faults.values())} faults {dict(faults)}; the longest wait was {slowest['seconds']:.1f} s at a load of "
-        f"{slowest['load']:.0f}; {len(checker.breaches)} of {len(checker.checks)} checks failed"
-    )

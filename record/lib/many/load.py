@@ -12,6 +12,7 @@ from time import time as now
 from typing import Any
 
 from many.clients import Clients
+from many.history import partition_of
 from net import FINAL, Json, Net
 from sites import need
 
@@ -47,10 +48,13 @@ class Load(Clients):
         self.use(names[0])
         return names[0]
 
-    def use(self, name: str) -> None:
+    def visit(self, name: str) -> None:
         if name in self.unused:
             self.unused.remove(name)
             self.used.append(name)
+
+    def use(self, name: str) -> None:
+        self.visit(name)
         self.active.append(name)
 
     def partition(self, rng: Random, ledger: str | None = None) -> str:
@@ -91,6 +95,11 @@ class Load(Clients):
             self.add_pool(ledger, pool, size, rules | keys if pool == "offered" else rules, ledger)
             for pool, (size, rules) in POOLS.items()
         )
+        self.enlist(ledger)
+        self.repeat(1, 1.5, self.move, ledger)
+        self.repeat(1, 0.3, self.follow, ledger)
+
+    def enlist(self, ledger: str) -> None:
         self.note(event="ledger", ledger=ledger, weights=self.net.weights(ledger))
         self.unused += [
             name_of((ledger, *others)) for n in (1, 2, 3) for others in itertools.combinations(self.ledgers, n)
@@ -98,8 +107,6 @@ class Load(Clients):
         self.unused.sort(key=lambda name: name.count("+") + self.rng.random() * 3)
         self.ledgers.append(ledger)
         self.used.append(ledger)
-        self.repeat(1, 1.5, self.move, ledger)
-        self.repeat(1, 0.3, self.follow, ledger)
 
     def repeat(self, count: int, pause: float, job: Callable[..., Awaitable[object]], *arguments: object) -> None:
         async def loop(rng: Random) -> None:
@@ -385,7 +392,7 @@ class Load(Clients):
                 if out["status"] == "refused":
                     break
 
-    async def audit(self) -> None:
+    async def settle_keys(self) -> None:
         async def finish(ledger: str, steps: list[Json]) -> None:
             for op in steps:
                 await self.insist(ledger, op)
@@ -402,6 +409,9 @@ class Load(Clients):
             ),
             200,
         )
+
+    async def audit(self) -> None:
+        await self.settle_keys()
         await self.together(
             self.exhaust(Random(self.rng.random()), n, pool) for n in self.ledgers for pool in (*CAPPED, "hot/b")
         )
@@ -418,19 +428,20 @@ class Load(Clients):
                 before, after = after, await self.census()
         self.note(event="census", rows=after, is_still=before == after, left=[ledger, partner])
         await self.insist(ledger, back)
-        await self.together(self.whole_feed(who, name) for name in self.used for who in self.accounts + name.split("+"))
+        await self.read_back()
         for who in self.accounts + self.ledgers:
             deadline = now() + 40
             while not (is_whole := await self.follow(self.rng, who, True)) and now() < deadline:
                 pass
             self.note(event="followed", who=who, is_whole=is_whole)
+
+    async def read_back(self) -> None:
+        await self.together(self.whole_feed(who, name) for name in self.used for who in self.accounts + name.split("+"))
         await self.together((self.statement(*side) for side in self.some_sides(12)), 4)
         await asyncio.to_thread(self.verify)
 
     def some_sides(self, count: int) -> list[tuple[str, str, str]]:
-        booked = sorted(
-            {(who, name_of(leg["ledger"] for leg in op["legs"])) for who, op in self.done if op["op"] == "book"}
-        )
+        booked = sorted({(who, partition_of(op)) for who, op in self.done if op["op"] == "book"})
         return [
             (*pair, self.rng.choice(pair[1].split("+"))) for pair in self.rng.sample(booked, min(count, len(booked)))
         ]
