@@ -115,6 +115,7 @@ impl World {
         let is_wanted = |unit: &Unit| (unit.0, unit.1) == (ledger, pool_named(&to.pools[0]));
         ensure!(Some(units.len() as u32) == to.count && units.iter().all(is_wanted), "P2: {key} got {units:?}");
         let old = live.iter().flat_map(|live| &live.units);
+        let sold = Vec::from_iter(units.iter().copied().filter(|unit| !old.clone().any(|own| own == unit)));
         let replacement = self.books.bookings.values().filter(|other| other.original.as_ref() == Some(booking));
         let old = BTreeSet::from_iter(old.chain(replacement.flat_map(|other| &other.units)));
         let ruled_before = old.iter().filter(|unit| (unit.0, POOLS[unit.1]) == (ledger, RULED)).count();
@@ -123,7 +124,7 @@ impl World {
         self.books.take(key, &units, draft.partition, None)?;
         let grows = to.pools == [RULED] && units.len() > ruled_before;
         self.books.bookings.entry(booking.clone()).and_modify(|live| live.units.extend(&units));
-        self.check_counts(key, &units, draft)?;
+        self.check_counts(key, &sold, draft)?;
         self.sweeps.iter_mut().for_each(|sweep| sweep.let_go(booking, &self.books.bookings[booking]));
         if grows {
             self.check_cap(key, ledger, &author, draft)?;

@@ -65,7 +65,11 @@ impl Uses<'_> {
                 let mut counts = self.counts.between(pool, taker.span());
                 let most = counts.try_fold(0, |most, count| Some(count.units?.max(most)));
                 let until_ms = held_until_ms(self.writes, taker, self.fates.of[number], hold);
-                all.push(Holding { taker, hold, until_ms, most: most.filter(|_| taker.op.sells(hold)) });
+                let mut had = taker.amends.iter().flat_map(|&booking| self.writes[booking].holds_before(taker.place));
+                let is_regained =
+                    had.any(|old| (old.leg, old.pool) == (hold.leg, hold.pool) && hold.set().is_subset(&old.set()));
+                let most = most.filter(|_| taker.op.sells(hold) && !is_regained);
+                all.push(Holding { taker, hold, until_ms, most });
             }
         }
         all.sort_by(|one, other| one.taker.known_ms.total_cmp(&other.taker.known_ms));

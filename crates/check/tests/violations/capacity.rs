@@ -142,3 +142,16 @@ fn a_read_shows_the_count_that_binds() {
     breaks(BROKEN, &then(shown(Value::Null)));
     passes(&half_full(&[count(3, 3, 1), order("retire", 4, json!({})), shown(Value::Null)]));
 }
+
+#[test]
+fn an_amendment_that_gets_only_its_own_units_again_sells_nothing() {
+    let amended = |units: &[u16]| {
+        let op = json!({"op": "amend", "key": "m", "ledger": "hotel", "partition": JOINT, "account": "tours",
+            "booking": "a", "leg": 0, "reason": "overbooked", "to": {"pools": ["room"], "count": units.len()}});
+        let holds = json!({"holds": [{"leg": 0, "ledger": "hotel", "pool": "room", "units": units}]});
+        half_full(&[count(3, 1, 1), committed(op, 3, holds)])
+    };
+    passes(&amended(&[0]));
+    breaks(BROKEN, &amended(&[2]));
+    breaks(BROKEN, &amended(&[0, 2]));
+}

@@ -104,7 +104,8 @@ impl Market<'_> {
             let kept = kept.map_err(|(reason, _)| (reason, Some(leg)))?.holds;
             let mut counted = self.counted(booking.ordinal, booking.holds()).into_owned();
             replacement.iter().for_each(|open| counted.extend_from_slice(&self.counted(open.ordinal, &added)));
-            self.take_instead((&[booking.holds(), &added].concat(), &counted), permissions, bundle, numbers, answer)?;
+            let released = [booking.holds(), &added].concat();
+            self.take_instead([&released, &counted, booking.holds()], permissions, bundle, numbers, answer)?;
             replacement.iter().for_each(|open| self.set_state(open, BookingState::Revoked, Some(&why)));
             // Each kept pool has its old place, so a stay's nights stay in order.
             for held in &kept {

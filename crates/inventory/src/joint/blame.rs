@@ -37,7 +37,7 @@ impl Market<'_> {
         }
         let before = self.journals();
         self.free(replaced);
-        let taken = self.take_allowed(&part, &pools, &Headrooms::default(), &mut Answer::default());
+        let taken = self.take_allowed(&part, &pools, (&Headrooms::default(), &[]), &mut Answer::default());
         self.undo_to(before);
         match taken.map_err(|(reason, leg)| (reason, tried[usize::from(leg)])) {
             Ok(()) => (Reason::SoldOut, None),

@@ -293,7 +293,7 @@ impl Market<'_> {
         answer: &mut Answer,
     ) -> Result<Option<Box<Live>>, Refusal> {
         let Some(key) = &bundle.replaces else {
-            return self.take_instead((&[], &[]), permissions, bundle, numbers, answer).map(|()| None);
+            return self.take_instead([&[]; 3], permissions, bundle, numbers, answer).map(|()| None);
         };
         let mut old = self.live(permissions.account, key).map_err(|(state, _)| (why_not_live(state), None))?;
         let kept = self.split_off_kept(&mut old, (bundle, numbers))?;
@@ -315,12 +315,12 @@ impl Market<'_> {
                 let added = only_in([replacement.holds()], [old.holds()]);
                 let counted =
                     [self.counted(old.ordinal, old.holds()), self.counted(replacement.ordinal, &added)].concat();
-                self.take_instead((&both, &counted), permissions, bundle, numbers, answer)
+                self.take_instead([&both, &counted, &[]], permissions, bundle, numbers, answer)
             }
             None if stands => self.take_beside(&old, permissions, bundle, numbers, answer),
             None => {
                 let counted = self.counted(old.ordinal, old.holds());
-                self.take_instead((old.holds(), &counted), permissions, bundle, numbers, answer)
+                self.take_instead([old.holds(), &counted, &[]], permissions, bundle, numbers, answer)
             }
         };
         taken.map_err(|(reason, leg)| match leg {
@@ -338,10 +338,11 @@ impl Market<'_> {
         Ok(None)
     }
 
-    /// Gives back the `released` units and takes the bundle's, or does neither. Some of them `counted` against a cap.
+    /// Gives back the `released` units and takes the bundle's, or does neither. Some of them `counted` against a cap,
+    /// and some were those of the `amended` leg.
     pub fn take_instead(
         &mut self,
-        (released, counted): (&[Held<Var>], &[Held<Var>]),
+        [released, counted, amended]: [&[Held<Var>]; 3],
         permissions: &Permissions,
         bundle: &Bundle,
         numbers: &[u32],
@@ -356,7 +357,7 @@ impl Market<'_> {
                 let before = market.journals();
                 market.free(released);
                 let taken = market
-                    .take_allowed(bundle, numbers, headrooms, answer)
+                    .take_allowed(bundle, numbers, (headrooms, amended), answer)
                     .map_err(|(reason, leg)| (reason, Some(leg)));
                 let first = taken.and_then(|()| market.keep_order((bundle, numbers), headrooms, &answer.holds));
                 let allowed = first.and_then(|()| market.check_limits(permissions, counted, &answer.holds));
@@ -382,7 +383,7 @@ impl Market<'_> {
         let choose = |market: &mut Self, headrooms: &Headrooms<u32>, answer: &mut Answer| {
             let before = market.journals();
             market.free(old.holds());
-            let chosen = market.take_allowed(bundle, numbers, headrooms, answer);
+            let chosen = market.take_allowed(bundle, numbers, (headrooms, &[]), answer);
             market.undo_to(before);
             chosen.map_err(|(reason, leg)| (reason, Some(leg)))?;
             market.keep_order((bundle, numbers), headrooms, &answer.holds)?;

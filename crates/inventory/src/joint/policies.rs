@@ -54,12 +54,13 @@ impl Market<'_> {
     }
 
     /// Like [`Market::take_legs`], but passes over closed units, and options that break a rule or have no headroom.
+    /// `amended` is what an amendment's leg has had.
     #[inline]
     pub fn take_allowed(
         &mut self,
         bundle: &Bundle,
         numbers: &[u32],
-        headrooms: &Headrooms<u32>,
+        (headrooms, amended): (&Headrooms<u32>, &[Held<Var>]),
         answer: &mut Answer,
     ) -> Result<(), Refused> {
         let has_policy =
@@ -69,7 +70,7 @@ impl Market<'_> {
         if is_plain && headrooms.is_empty() && bundle.offers.is_empty() {
             return self.take_legs(bundle, numbers, answer);
         }
-        self.take_under_policies(bundle, numbers, headrooms, answer)
+        self.take_under_policies(bundle, numbers, (headrooms, amended), answer)
     }
 
     /// Chooses the units on trial, with the closed and claimed ones hidden and the barred options' pools made unknown.
@@ -77,7 +78,7 @@ impl Market<'_> {
         &mut self,
         bundle: &Bundle,
         numbers: &[u32],
-        headrooms: &Headrooms<u32>,
+        (headrooms, amended): (&Headrooms<u32>, &[Held<Var>]),
         answer: &mut Answer,
     ) -> Result<(), Refused> {
         let (before, mut allowed, mut broken) = (self.journals(), Vec::with_capacity(numbers.len()), Vec::new());
@@ -90,7 +91,10 @@ impl Market<'_> {
             }
             allowed.extend(numbers);
             let is_new = |pool: &&u32| seen.insert((choice.ledger, **pool)) || !hides_once;
-            numbers.iter().filter(is_new).for_each(|&pool| self.hide_barred_units(bundle, choice.ledger, pool));
+            for &pool in numbers.iter().filter(is_new) {
+                let own = amended.iter().find(|held| held.pool == Var(pool.into())).map(|held| &held.units);
+                self.hide_barred_units(bundle, (choice.ledger, pool), own);
+            }
         }
         let fitted = self.fit_snugly(bundle, &allowed, headrooms);
         let chosen = match fitted.as_ref().unwrap_or(bundle) {
@@ -130,10 +134,10 @@ impl Market<'_> {
 }
 
 impl Market<'_> {
-    fn hide_barred_units(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) {
+    fn hide_barred_units(&mut self, bundle: &Bundle, (ledger, pool): (LedgerId, u32), own: Option<&Units>) {
         let side = &mut self.sides[self.slot(ledger)].state;
         let Some(policy) = side.summary.v2.policies.get(pool) else { return };
-        let (pass, runs) = (policy.work(side.pools.fragments(pool)), side.pools.hide(pool, &policy.barred()));
+        let (pass, runs) = (policy.work(side.pools.fragments(pool)), side.pools.hide(pool, &policy.barred_beside(own)));
         let by_pool = side.summary.rules.counts_closures_by_pool();
         side.pools.work += if by_pool { pass } else { 1 + (policy.closed.runs().len() + runs) as u64 };
         let claimed = self.claimed_by_others(bundle, ledger, pool);
@@ -144,7 +148,7 @@ impl Market<'_> {
     pub fn claimed_by_others(&mut self, bundle: &Bundle, ledger: LedgerId, pool: u32) -> Units {
         let Some(advice) = bundle.advice.as_ref().filter(|advice| advice.may_pull) else { return Units::default() };
         let side = &mut self.sides[self.slot(ledger)].state;
-        let (claimed, seen) = side.summary.v2.pulls.barred(pool, None, advice.seniority, side.pools.time_ms);
+        let (claimed, seen) = side.summary.v2.pulls.barred(pool, (None, advice.seniority), side.now());
         side.pools.work += (seen / RUNS_PER_WORK) as u64;
         claimed
     }
@@ -156,11 +160,11 @@ impl Market<'_> {
         let seniority = bundle.advice.as_ref().and_then(|advice| advice.seniority);
         let seniority = seniority.filter(|_| self.book.summary.rules.served_bookings_waive_claims());
         for side in self.sides.iter_mut().map(|side| &mut side.state) {
-            let pulls = &mut side.summary.v2.pulls;
+            let (now, pulls) = (side.now(), &mut side.summary.v2.pulls);
             if pulls.has_claims() {
                 for held in holds.iter().filter(|held| held.ledger == side.ledger) {
                     held.units.iter().for_each(|unit| _ = pulls.remove((held.pool.0 as u32, unit)));
-                    let seen = seniority.map_or(0, |own| pulls.waive(held.pool.0 as u32, own));
+                    let seen = seniority.map_or(0, |own| pulls.waive(held.pool.0 as u32, own, now));
                     side.pools.work += (seen / RUNS_PER_WORK) as u64;
                 }
             }

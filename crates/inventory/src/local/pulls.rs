@@ -235,8 +235,7 @@ impl Side {
         let runs = if by_pool { free.run_count().min(LISTED_RUNS_MAX) } else { free.run_count() };
         let (_, seen) = offers.entry(pool).or_insert_with(|| {
             let (releases, effects) = self.pools.releases(pool, unsettled);
-            let (barred, claims) =
-                self.summary.v2.pulls.barred(pool, Some(claimant.0), Some(claimant.1), self.pools.time_ms);
+            let (barred, claims) = self.summary.v2.pulls.barred(pool, (Some(claimant.0), Some(claimant.1)), self.now());
             let kept = barred.union(&releases.into_iter().map(|(_, run)| run).collect());
             (free.without(&kept).map_or(free, |(rest, _)| rest), effects + claims)
         });

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chimera_ops::{Author, Seniority, Units};
-use chimera_types::Hash;
+use chimera_types::{Hash, Rules};
 
 use crate::policy::pulled::IDLE_MS;
 use crate::storage::Tree;
@@ -21,8 +21,10 @@ const BUDGET_UNITS: u64 = 1 << 18;
 const DEPOSIT_S: u64 = 2 * IDLE_MS / 1_000 + 2;
 /// How long a unit waits for its booking, which a far gateway sends one round trip after the unit's arrival.
 const CLAIM_MS: u64 = 1_000;
-/// How often one account may pull a unit that nobody books in between.
+/// How often one account may pull a unit that nobody books in between, before it must let the unit rest.
 const PULLS_IN_VAIN_MAX: usize = 3;
+/// For how long after its arrival. Any other booking that waits has had a round by then. It doubles with each further pull.
+const REST_MS: u64 = 4 * CLAIM_MS;
 const PULLERS_MAX: usize = 8 * PULLS_IN_VAIN_MAX;
 const ITEM_BYTES: u64 = 128;
 
@@ -46,6 +48,21 @@ impl Claim {
     pub fn is_valid(&self) -> bool {
         self.pullers.len() <= PULLERS_MAX
     }
+
+    /// How long the unit must have been in one place before this account pulls it again.
+    fn rest_ms(&self, puller: Option<Puller>, rules: Rules) -> u64 {
+        let pulls = self.pullers.iter().filter(|&&other| Some(other) == puller).count();
+        match pulls.checked_sub(PULLS_IN_VAIN_MAX) {
+            None => 0,
+            Some(further) if rules.rests_units_between_pulls() => REST_MS << further,
+            Some(_) => u64::MAX,
+        }
+    }
+}
+
+/// The time of arrival with which a unit waits for no booking, and begins its rest.
+fn unclaimed_arrival_ms(now_ms: u64, rules: Rules) -> u64 {
+    if rules.rests_units_between_pulls() { now_ms.saturating_sub(CLAIM_MS) } else { 0 }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -135,26 +152,31 @@ impl Pulls {
         }
     }
 
-    /// The units of a pool that await a booking senior to this one, or that `puller` has pulled in vain too often. Also how
-    /// many claims it looked at.
-    pub fn barred(&self, pool: u32, puller: Option<Puller>, own: Option<Seniority>, now_ms: u64) -> (Units, usize) {
+    /// The units of a pool that await a booking senior to this one, or that `puller` must let rest. Also how many
+    /// claims it looked at.
+    pub fn barred(
+        &self,
+        pool: u32,
+        (puller, own): (Option<Puller>, Option<Seniority>),
+        (now_ms, rules): (u64, Rules),
+    ) -> (Units, usize) {
         let claims = || self.generations.iter().flat_map(|own| own.claims.range((pool, 0)..=(pool, u16::MAX)));
         let bars = |(claim, arrived_ms): &(Claim, u64)| {
             (own.is_none_or(|own| claim.seniority < own) && now_ms < arrived_ms.saturating_add(CLAIM_MS))
-                || claim.pullers.iter().filter(|&&other| Some(other) == puller).count() >= PULLS_IN_VAIN_MAX
+                || now_ms.saturating_sub(*arrived_ms) < claim.rest_ms(puller, rules)
         };
         (claims().filter(|(_, claim)| bars(claim)).map(|(&(_, unit), _)| unit).collect(), claims().count())
     }
 
     /// A booking has been served, so the units of a pool that it has pulled and not taken wait no longer. Returns how many
     /// claims it looked at.
-    pub fn waive(&mut self, pool: u32, own: Seniority) -> usize {
+    pub fn waive(&mut self, pool: u32, own: Seniority, (now_ms, rules): (u64, Rules)) -> usize {
         let mut seen = 0;
         for Generation { claims, .. } in &mut self.generations {
             let all = claims.range((pool, 0)..=(pool, u16::MAX)).inspect(|_| seen += 1);
             let left = all.filter(|(_, (claim, _))| claim.seniority == own);
             for (place, claim) in Vec::from_iter(left.map(|(&place, (claim, _))| (place, claim.clone()))) {
-                claims.insert_mut(place, (claim, 0));
+                claims.insert_mut(place, (claim, unclaimed_arrival_ms(now_ms, rules)));
             }
         }
         seen
@@ -174,10 +196,10 @@ impl Pulls {
         self.generations[0].claims.insert_mut(place, (claim, now_ms));
     }
 
-    /// The unit has come home unbooked. It waits for no booking, as if it had arrived long ago.
-    pub fn note_spent(&mut self, place: (u32, u16), claim: Claim) {
+    /// The unit has come home unbooked.
+    pub fn note_spent(&mut self, place: (u32, u16), claim: Claim, (now_ms, rules): (u64, Rules)) {
         self.charge_last_puller(&claim);
-        self.note_arrival(place, claim, 0);
+        self.note_arrival(place, claim, unclaimed_arrival_ms(now_ms, rules));
     }
 
     /// Removes the claims on these units of a pool.

@@ -100,6 +100,11 @@ impl Policy {
         if self.rules.owes_units() { Cow::Owned(Units::every()) } else { Cow::Borrowed(&self.closed) }
     }
 
+    /// The same for an amendment of a leg that has these units. To get them again sells nothing, so no debt bars that.
+    pub fn barred_beside(&self, own: Option<&Units>) -> Cow<'_, Units> {
+        own.map_or_else(|| self.barred(), |own| Cow::Owned(self.barred().without(own).union(&self.closed)))
+    }
+
     /// The work of hiding those from a booking, if the pool's free ones have this many runs.
     pub fn work(&self, fragments: usize) -> u64 {
         let pass = if self.barred().is_empty() { 0 } else { self.closed.runs().len() + fragments.min(LISTED_RUNS_MAX) };

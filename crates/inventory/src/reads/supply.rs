@@ -105,13 +105,16 @@ impl Inventory {
     /// since the block that judges the booking may be earlier than an undecided one.
     pub fn own_supply(&self, account: &str, bundle: &Bundle) -> Vec<Option<Units>> {
         let replaced = self.replaced_units(account, bundle);
+        let amended = bundle.amended_leg.and_then(|_| self.replaced(account, bundle));
+        let amended = units_by_pool(amended.iter().flat_map(|(leg, _)| leg.holds()));
         let (mut pools, mut supply) = (self.find_pools(bundle), Vec::with_capacity(bundle.pools.len()));
         for (position, choice) in bundle.choices.iter().enumerate() {
             let (start, mut numbers) = (supply.len(), SmallVec::<[u32; 16]>::new());
             for (side, pool) in pools.by_ref().take(choice.pools.into()).flatten() {
                 let (mut units, policy) = (side.units_for_sale(pool), side.summary.v2.policies.get(pool));
                 if let Some(old) = replaced.get(&(side.ledger, pool)).filter(|_| !side.pools.get(pool).is_retired()) {
-                    let open = policy.map_or(old.clone(), |policy| old.without(&policy.barred()));
+                    let own = amended.get(&(side.ledger, pool));
+                    let open = policy.map_or(old.clone(), |policy| old.without(&policy.barred_beside(own)));
                     open.runs().iter().for_each(|&run| units.insert(run));
                 }
                 numbers.push(pool);

@@ -74,7 +74,7 @@ impl Side {
             }
             Item::SpentClaim(digest, unit, claim) => {
                 let Some(pool) = pools.find(&digest) else { return };
-                self.summary.v2.pulls.note_spent((pool, unit), claim);
+                self.summary.v2.pulls.note_spent((pool, unit), claim, (pools.time_ms, self.summary.rules));
             }
             Item::Quota(digest, round, news) => self.hear_of_cap(&digest, round, news),
             Item::Open(introduction) => self.meet(*introduction),

@@ -167,7 +167,7 @@ impl Side {
 
     /// The free units that no booking has just pulled, `with_placed` ones or without.
     pub fn unclaimed(&self, pool: u32, with_placed: bool) -> Units {
-        let claimed = self.summary.v2.pulls.barred(pool, None, None, self.pools.time_ms).0;
+        let claimed = self.summary.v2.pulls.barred(pool, (None, None), self.now()).0;
         let free = self.units_for_sale(pool).without(&claimed);
         let pulled = || self.summary.pulled.get(pool).map(|units| units.all.intersection(&free)).unwrap_or_default();
         if with_placed { free } else { pulled() }

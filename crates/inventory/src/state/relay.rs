@@ -82,7 +82,8 @@ impl Side {
             }
             self.send_pulled(to, pool, lot, claims);
         } else {
-            sent.iter().zip(claims).for_each(|(unit, claim)| summary.v2.pulls.note_spent((pool, unit), claim));
+            let now = (self.pools.time_ms, summary.rules);
+            sent.iter().zip(claims).for_each(|(unit, claim)| summary.v2.pulls.note_spent((pool, unit), claim, now));
             summary.kept.push((pool, lot.units));
         }
     }

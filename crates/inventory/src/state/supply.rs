@@ -1,13 +1,18 @@
 //! The units that a side can give to a pull.
 
 use chimera_ops::Units;
-use chimera_types::{Height, PartitionId};
+use chimera_types::{Height, PartitionId, Rules};
 
 use crate::pools::change::{Change, UNKNOWN_POOL};
 use crate::pools::unit_set::UnitSet;
 use crate::state::side::{Side, SideSummary};
 
 impl Side {
+    /// The time and the rules by which claims are judged.
+    pub fn now(&self) -> (u64, Rules) {
+        (self.pools.time_ms, self.summary.rules)
+    }
+
     pub fn is_shared(&self, pool: u32) -> bool {
         self.summary.v2.policies.get(pool).is_some_and(|policy| policy.rules.shared)
     }

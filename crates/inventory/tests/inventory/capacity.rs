@@ -6,6 +6,7 @@ use chimera_types::Application;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
+use crate::amending_legs::{amendment, of_room};
 use crate::disaster::{Disaster, certificates};
 use crate::harness::*;
 use crate::homing::{free, wait};
@@ -88,6 +89,26 @@ fn a_room_that_comes_free_pays_the_debt_and_is_never_for_sale_meanwhile() {
     assert!(!is_sold(&mut world, trip("full", 1)));
     world.send(amend("cancel", "last", "c"));
     assert!(is_sold(&mut world, trip("next", 1)));
+}
+
+#[test]
+fn an_amendment_gets_its_own_rooms_again_while_the_pool_owes_some_and_no_others() {
+    let mut world = world();
+    assert!(is_sold(&mut world, trip("a", 1)) && is_sold(&mut world, trip("b", 3)));
+    world.send(count(1, 1));
+    let to = |key, count: u32| with(of_room(amendment(key, "b")), "to", json!({"pools": ["room"], "count": count}));
+    let command = operation(to("fewer", 2)).compile(&NETWORK, None).unwrap();
+    assert_eq!(world.main().app.own_supply(ACCOUNT, command.body.bundle().unwrap()), ["1-3".parse().ok()]);
+    // Room 0 is free in this block, and isn't the leg's.
+    let chain = world.main();
+    chain.commit(vec![chain.batch(&[amend("cancel", "undo", "a")]), chain.batch(&[to("more", 4)])]);
+    assert_eq!(chain.pool(HOTEL, "room")[1], "1-3");
+    assert_eq!(units(&world.send(to("fewer", 2))), [[1, 2]]);
+    wait(&mut world, 60_000);
+    assert_eq!((free(&mut world), owed(&mut world)), (["", ""].map(String::from), [1; 3]));
+
+    world.send(json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["room"], "units": [1]}));
+    assert_eq!(units(&world.send(to("last", 1))), [[2]]);
 }
 
 #[test]

@@ -96,6 +96,22 @@ fn going_home_gives_an_account_no_more_pulls_in_vain() {
 }
 
 #[test]
+fn each_further_pull_in_vain_needs_twice_the_rest() {
+    let mut world = world();
+    for key in ["a", "b", "c"] {
+        assert_eq!(pull_all(&mut world, key), None);
+        wait(&mut world, 6_000);
+    }
+    for rest_ms in [4_000, 8_000, 16_000] {
+        wait(&mut world, rest_ms - 3_000);
+        assert_eq!(pull_all(&mut world, &format!("early/{rest_ms}")), Some(Reason::SoldOut));
+        wait(&mut world, 3_000);
+        assert_eq!(pull_all(&mut world, &format!("rested/{rest_ms}")), None);
+        wait(&mut world, 6_000);
+    }
+}
+
+#[test]
 fn units_go_only_while_they_are_open_and_shared() {
     let mut world = world();
     pull_all(&mut world, "p");

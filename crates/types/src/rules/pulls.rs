@@ -20,6 +20,12 @@ impl Rules {
         self >= Rules::V6
     }
 
+    /// An account that has pulled a unit in vain too often may do so again once that has rested for some seconds. Before, it
+    /// had to wait for one or two minutes, until those pulls were forgotten.
+    pub fn rests_units_between_pulls(self) -> bool {
+        self >= Rules::V6
+    }
+
     /// A booking's advice can have it put off, in place of passing over an option whose units may be elsewhere. Before, it
     /// got a later option if another booking had taken the units that it counted on.
     pub fn keeps_options_in_order(self) -> bool {
