@@ -330,7 +330,9 @@ impl Read {
         if has_failed && let Some(next) = self.ask_base_chain(origin) {
             return next;
         }
-        let is_incomplete = !has_failed && (self.is_incomplete(state, view) || self.has_old_standing(state, view));
+        let lacks_lapse = self.lacks_lapse(state, view);
+        let is_incomplete =
+            !has_failed && (lacks_lapse || self.is_incomplete(state, view) || self.has_old_standing(state, view));
         if patient && self.consistency == Consistency::Latest && (awaits_verdict || is_incomplete) {
             let horizon =
                 horizon.unwrap_or_else(|| app.horizon(if is_incomplete { View::Shared } else { widest }, self.side));
@@ -339,7 +341,8 @@ impl Read {
         }
         if is_incomplete {
             match &mut answer {
-                Answer::Ready(page) if page.changes.as_ref().is_some_and(|changes| !changes.is_empty()) => {
+                // A feed of all partitions would read the rest locally, and then take that for the end.
+                Answer::Ready(page) if !lacks_lapse && page.changes.as_ref().is_some_and(|all| !all.is_empty()) => {
                     page.more = Some(true)
                 }
                 _ => return Progress::Answer(Answer::error(None, errors::unconfirmed())),
@@ -443,6 +446,16 @@ impl Read {
             _ => return false,
         };
         view.replica.app().has_unjudged_changes(state, audience)
+    }
+
+    /// Whether a `latest` feed would lack the end of a hold that already reads as expired. Every ledger has answered, so the
+    /// merge is near. A reader who takes one ledger's word would wait for all of an outage.
+    fn lacks_lapse(&self, state: View, view: ReadView) -> bool {
+        let Some(op @ Operation::Feed(_)) = self.op() else { return false };
+        let account = view.shared.authority.account.as_deref().unwrap_or_default();
+        let audience = operator(op, view).map_or(Audience::Account(account), Audience::Ledger);
+        (self.needs_barrier() && !self.takes_any_ledger())
+            && view.replica.app().has_unrecorded_lapses(state, Some(audience))
     }
 
     fn has_old_standing(&self, state: View, view: ReadView) -> bool {

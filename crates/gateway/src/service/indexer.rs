@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use chimera_consensus::Output;
-use chimera_inventory::Audience;
+use chimera_inventory::{Audience, View};
 use chimera_ops::{Author, FeedCursor};
 use chimera_types::{Height, LedgerId, PartitionId};
 
@@ -125,6 +125,7 @@ fn is_usual(route: &Route, view: ReadView) -> bool {
         && !(view.is_lagging || view.is_shut_out || route.solo.load(Relaxed) && view.ledgers().len() > 1)
         && view.ledgers().iter().all(|&ledger| app.height(Some(ledger)) == app.height(None))
         && replica.assured().is_none()
+        && !app.has_unrecorded_lapses(View::Decided, None)
         && view.is_ready(None)
         && view.unopened_member().is_none()
         && !view.lacks_addition()

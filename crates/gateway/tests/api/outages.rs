@@ -202,6 +202,27 @@ fn a_hold_runs_out_and_its_room_comes_home_while_rail_is_dark() {
 }
 
 #[test]
+fn no_latest_feed_lacks_the_end_of_a_hold_that_reads_as_expired() {
+    let mut cluster = Cluster::start_apart();
+    cluster.stock("0-0");
+    cluster.commit(ACCOUNT, &with(bundle("held"), json!({"hold_ms": 3_000})));
+    // The gateway hears both quorums, and they can't merge.
+    cluster.set_round_trip_to_r(60_000.0);
+    let booking = json!({"op": "read_booking", "partition": SHARED, "booking": "held", "wait_ms": 1_000});
+    eventually("the hold lapses", || or_null(&cluster.send(&booking), "/booking/state") == "expired");
+    let feed = json!({"op": "feed", "partition": SHARED});
+    assert_eq!(
+        at(&cluster.send(&with(feed.clone(), json!({"wait_ms": 2_000}))), "/error/code"),
+        "partition_unavailable"
+    );
+    assert_eq!(at(&cluster.send(&json!({"op": "feed", "limit": 1})), "/passed_over"), json!([SHARED]));
+    cluster.stop("r");
+    cluster.set_round_trip_to_r(0.0);
+    cluster.start_validator("r");
+    assert_eq!(at(&cluster.send(&feed), "/changes/1/state"), "expired");
+}
+
+#[test]
 fn a_latest_read_shows_a_hold_only_on_the_word_of_every_ledger() {
     let mut cluster = Cluster::start();
     cluster.stock("0-9");

@@ -174,6 +174,21 @@ impl Inventory {
         found
     }
 
+    /// Whether some ledger has let a hold lapse that no standing block has ended yet. With an audience, only its holds count.
+    /// Such a hold reads as expired, and a feed has that only after the merge.
+    pub fn has_unrecorded_lapses(&self, view: View, audience: Option<Audience>) -> bool {
+        let (standing, height) = self.last_standing(view);
+        let is_own = |head: Head| match audience {
+            Some(Audience::Account(own)) => {
+                standing.summary.accounts.get(own).is_some_and(|&number| head.name.account == Var(number.into()))
+            }
+            _ => true,
+        };
+        let counts = |hold| audience.is_none() || self.book.state.records.head(hold).is_some_and(is_own);
+        let all = self.sides.iter().map(|side| &side.decided().summary.lapses);
+        all.filter(|lapses| lapses.overdue_at_ms(height).is_some()).any(|lapses| lapses.holds_from(0).any(counts))
+    }
+
     /// The time up to which accounts' records may have been pruned, if any were.
     pub fn pruned_ms(&self) -> Option<u64> {
         Some(self.book.state.summary.v2.pruned.time_ms).filter(|&time_ms| time_ms > 0)

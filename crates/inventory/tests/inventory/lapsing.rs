@@ -1,6 +1,6 @@
 //! Holds that run out while the ledgers are apart.
 
-use chimera_inventory::{LAPSE_WAIT_MS, View};
+use chimera_inventory::{Audience, LAPSE_WAIT_MS, View};
 use chimera_ops::*;
 use chimera_types::{Application, LedgerId, Rules};
 
@@ -45,6 +45,26 @@ fn a_solo_ledger_frees_its_units_of_a_hold_and_the_merge_ends_it_everywhere() {
     merge(chain);
     assert_eq!([chain.pool(HOTEL, "room"), chain.pool(RAIL, "seat")], [["", "", ""], ["0-9", "", ""]]);
     assert_eq!(world.send(amend("confirm", "y", "a")).reason, Some(Reason::Expired));
+}
+
+#[test]
+fn a_feed_is_known_to_lack_a_lapse_until_a_block_has_ended_that_hold() {
+    let mut world = World::stocked();
+    let lapses_at = hold(&mut world, "a", &[0], 9_000) + LAPSE_WAIT_MS;
+    let chain = world.main();
+    let audiences =
+        [None, Some(Audience::Account(ACCOUNT)), Some(Audience::Ledger(RAIL)), Some(Audience::Account("other"))];
+    let lack = |chain: &Chain| audiences.map(|audience| chain.app.has_unrecorded_lapses(View::Decided, audience));
+    let last =
+        |chain: &Chain| chain.app.feed(Audience::Account(ACCOUNT), FeedCursor::START, 9).changes.pop().unwrap().state;
+    solo_at(chain, HOTEL, lapses_at - 1);
+    assert_eq!(lack(chain), [false; 4]);
+    solo_at(chain, HOTEL, lapses_at);
+    chain.commit(vec![]);
+    assert_eq!((chain.state("a"), last(chain)), (BookingState::Expired, BookingState::Held));
+    assert_eq!(lack(chain), [true, true, true, false]);
+    chain.commit(vec![]);
+    assert_eq!((last(chain), lack(chain)), (BookingState::Expired, [false; 4]));
 }
 
 #[test]
