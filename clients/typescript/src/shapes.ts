@@ -941,7 +941,7 @@ export type Outcome =
       /**
        * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
        * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-       * It is only the gateway's word.
+       * It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
        */
       passed_over?: string[];
       reason?: Reason;
@@ -957,7 +957,7 @@ export type Outcome =
       /**
        * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
        * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-       * It is only the gateway's word.
+       * It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
        */
       passed_over?: string[];
       status: "error";
@@ -1537,7 +1537,7 @@ export interface FinalOutcome {
   /**
    * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
    * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-   * It is only the gateway's word.
+   * It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
    */
   passed_over?: string[];
   /**
@@ -1887,7 +1887,7 @@ export interface ReadOutcome {
   /**
    * With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
    * refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-   * It is only the gateway's word.
+   * It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
    */
   passed_over?: string[];
   pending?: Tally;

@@ -487,7 +487,7 @@ pub struct Outcome {
     pub unsettled: bool,
     /// With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
     /// refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-    /// It is only the gateway's word.
+    /// It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
     /// The number of the validator set that `set_validators` made.

@@ -93,12 +93,24 @@ impl Outcome {
     }
 
     /// Checks that it has a `replaced` if `op` is a change of suppliers which it commits, and that any is the finish of that very change.
-    /// The two certificates must each have been verified.
+    /// The two certificates must each have been verified. It may instead pass over the old partition, and so claim nothing of it.
     pub fn check_finish(&self, op: Option<&Operation>, network: &Network) -> Result<(), VerifyError> {
         let is_due = |book: &Book| book.changes_suppliers() && self.reason.is_none();
         let Some(finish) = &self.replaced else {
-            let is_lacking = matches!(op, Some(Operation::Book(book)) if is_due(book));
-            return if is_lacking { Err(VerifyError::Outcome("it lacks the old booking's outcome")) } else { Ok(()) };
+            let salt = self.certificate.as_ref().and_then(|own| own.salt);
+            let names_old = |TripChange { old, .. }| self.passed_over == [network.partition_name(old).to_string()];
+            return match op {
+                Some(Operation::Book(book)) if is_due(book) && book.change(network, salt).is_ok_and(names_old) => {
+                    Ok(())
+                }
+                Some(Operation::Book(book)) if is_due(book) => {
+                    Err(VerifyError::Outcome("it lacks the old booking's outcome"))
+                }
+                Some(_) if self.reason.is_none() && !self.passed_over.is_empty() => {
+                    Err(VerifyError::Outcome("it has fields that can't be proven"))
+                }
+                _ => Ok(()),
+            };
         };
         let (own, other) = self.certificate.as_ref().zip(finish.certificate.as_ref()).ok_or(VerifyError::Missing)?;
         let answers = |op: &Operation| {
@@ -112,6 +124,7 @@ impl Outcome {
         let key = self.key.as_deref().and_then(Key::new).map(|key| FinishBody::key(&key, true).to_string());
         let belongs = (self.reason.is_none() && (own.op, other.op) == (Some(OpKind::Book), Some(OpKind::Finish)))
             && (&own.author, &key) == (&other.author, &finish.key)
+            && self.passed_over.is_empty()
             && op.is_none_or(answers);
         if belongs { Ok(()) } else { Err(VerifyError::Outcome("the old booking's outcome is of another change")) }
     }
@@ -249,8 +262,9 @@ fn leaf_in(
     require(partition.as_deref() == Some(&network.partition_name(partition_id)), "the partition differs")?;
     require(*status == if reason.is_some() { Status::Refused } else { Status::Committed }, "the status differs")?;
     require(*reason != Some(Reason::KeyReused) && is_plain_write(outcome), "it has fields that can't be proven")?;
-    let may_have_pulled = reason.is_some_and(Reason::can_be_pulled_for);
-    require(outcome.passed_over.is_empty() || may_have_pulled, "it has fields that can't be proven")?;
+    // [`Outcome::check_finish`] judges that of a committed booking.
+    let may_pass_over = reason.map_or(certificate.op == Some(OpKind::Book), Reason::can_be_pulled_for);
+    require(outcome.passed_over.is_empty() || may_pass_over, "it has fields that can't be proven")?;
 
     let (height, index) = outcome.height.zip(outcome.index).ok_or("it has no height and index")?;
     let place = Place::new(partition_id, certificate.scope(), height);

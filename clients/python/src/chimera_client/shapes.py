@@ -1142,7 +1142,7 @@ class Outcome(TypedDict):
     """
     With `pending`: the partitions that may have the units, or the part of a cap, and have given none so far. In a
     refusal: those that are closed to the account. In a read of several partitions: those that gave no answer.
-    It is only the gateway's word.
+    It is only the gateway's word. A committed change of suppliers without `replaced` names the old partition.
     """
 
     pending: NotRequired[Tally]

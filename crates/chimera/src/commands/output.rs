@@ -25,6 +25,7 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
         match outcome.status {
             Status::Pending => println!("  it waits for {sources}"),
             Status::Ok => println!("  there is no answer from {sources}"),
+            Status::Committed => println!("  {sources} has removed the account, and doesn't say what it has released"),
             _ => println!("  this takes no account of {sources}, where the account can't book"),
         }
     }

@@ -103,6 +103,15 @@ impl Change {
         let expires_ms = match (intent.status, intent.expires_ms) {
             (Status::Committed, Some(expires_ms)) => expires_ms,
             (Status::Refused, _) => return Ok(intent),
+            // Its keys go only once the intent has ended, and the old partition will never say how.
+            _ if is_decided && intent.error.as_ref().is_some_and(|error| error.code == ErrorCode::Unauthorized) => {
+                decision.body.bundle_mut().into_iter().for_each(|bundle| bundle.until_ms = Some(NonZeroU64::MIN));
+                let mut decision = steps.take(venue.partition, Step { command: decision, kind, names, salt }).await;
+                if decision.status == Status::Committed {
+                    decision.passed_over = vec![steps.network.partition_name(old).into()];
+                }
+                return if decision.is_final() { Ok(decision) } else { Err(Halt::Unfinished(decision.reason)) };
+            }
             // An error would pass for a change that has failed.
             _ if is_decided => return Err(Halt::Unfinished(intent.reason)),
             _ => return Err(intent.error.map_or(Halt::Unfinished(intent.reason), Halt::Untouched)),

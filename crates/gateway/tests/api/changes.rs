@@ -150,6 +150,19 @@ fn an_account_that_is_removed_during_a_change_finishes_it_and_can_do_nothing_els
 }
 
 #[test]
+fn the_repeat_of_a_change_has_its_decision_once_the_old_partition_has_removed_the_account() {
+    let cluster = cluster_with_stay();
+    assert_eq!(at(&cluster.send(&swap("many", 2)), "/reason"), "sold_out");
+    let first = cluster.commit(ACCOUNT, &swap("train", 1));
+    cluster.commit(HOTEL, &removal("hotel"));
+    let cancel = json!({"op": "cancel", "key": "c", "partition": "hotel", "booking": "stay"});
+    eventually("its keys are gone", || or_null(&cluster.send(&cancel), "/error/code") == "unauthorized");
+    let repeat = cluster.commit(ACCOUNT, &swap("train", 1));
+    assert_eq!((repeat.holds, repeat.replaced, repeat.passed_over), (first.holds, None, vec!["hotel".into()]));
+    assert_eq!(at(&cluster.send(&swap("many", 2)), "/reason"), "sold_out");
+}
+
+#[test]
 fn another_gateway_finishes_a_change_that_was_left_before_or_after_its_decision() {
     for is_decided in [false, true] {
         let mut cluster = cluster_with_stay();

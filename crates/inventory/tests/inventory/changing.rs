@@ -119,6 +119,11 @@ fn the_old_leg_goes_with_the_finish_and_only_the_account_sees_the_change() {
     let op = operation(request);
     verify(&answer, Some(&op), &world.chain("air").sets).unwrap();
     assert!(answer.check_finish(Some(&op), &NETWORK).is_err());
+    let passing = |name: &str| Outcome { passed_over: vec![name.into()], ..answer.clone() };
+    verify(&passing("hotel+rail"), Some(&op), &world.chain("air").sets).unwrap();
+    passing("hotel+rail").check_finish(Some(&op), &NETWORK).unwrap();
+    assert!(passing("hotel").check_finish(Some(&op), &NETWORK).is_err());
+    assert!(passing("hotel+rail").check_finish(Some(&operation(trip("b", 1))), &NETWORK).is_err());
     answer.replaced = Some(finished.into());
     answer.check_finish(Some(&op), &NETWORK).unwrap();
     assert!(answer.check_finish(Some(&operation(swap("b", "other"))), &NETWORK).is_err());
