@@ -82,6 +82,9 @@ pub struct TargetArgs {
     /// A validator or gateway of a real network, whose blocks and messages are to be counted
     #[arg(long, value_name = "URL", value_delimiter = ',', requires = "gateways")]
     pub metrics: Vec<String>,
+    /// A read-only token of those that serve HTTPS. The gateways above are sent their own
+    #[arg(long, value_name = "TOKEN", env = "CHIMERA_METRICS_TOKEN", hide_env_values = true)]
+    pub metrics_token: Option<String>,
     /// Certificate authorities for HTTPS, in place of the system's
     #[arg(long, value_name = "FILE")]
     pub ca: Option<PathBuf>,

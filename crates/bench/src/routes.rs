@@ -22,8 +22,8 @@ pub struct Routes {
     pub regions: Vec<String>,
     /// One for each region, in their order, and then one for each further marketplace that has a gateway in a region.
     pub origins: Vec<Origin>,
-    /// The processes whose blocks and messages are counted.
-    pub metrics_urls: Vec<String>,
+    /// The processes whose blocks and messages are counted, each with its token, which may be empty.
+    pub metered: Vec<(String, String)>,
     target: Target,
 }
 
@@ -61,7 +61,11 @@ impl Routes {
 
         let (regions, accounts) = (Vec::from_iter(regions), accounts_of(&target)?);
         let origins = origins(&target, &regions, &accounts, &shared)?;
-        Ok(Routes { localnet, regions, origins, metrics_urls, target })
+        let with_token = |url: String| {
+            let token = own_token(&target, &url).or(args.metrics_token.as_ref());
+            (url, token.cloned().unwrap_or_default())
+        };
+        Ok(Routes { localnet, regions, origins, metered: metrics_urls.into_iter().map(with_token).collect(), target })
     }
 
     pub fn has_rivals(&self) -> bool {
@@ -102,6 +106,15 @@ impl Routes {
         }
         Ok(config)
     }
+}
+
+/// A token goes only to the gateways that it was given for, since another party may run the others.
+fn own_token<'a>(target: &'a Target, url: &str) -> Option<&'a String> {
+    let gateway = target.gateways.iter().find(|gateway| gateway.url == url);
+    gateway.map(|gateway| gateway.token.as_ref().unwrap_or(&target.token)).or_else(|| {
+        let (ledger, _) = target.operator_gateways.iter().find(|(_, own)| Endpoint::at(own).url == url)?;
+        target.operator_tokens.get(ledger)
+    })
 }
 
 /// `accounts` has that of each gateway that answers.
@@ -171,4 +184,24 @@ fn nearest_first<'a>(network: &Network, from: &str, servers: impl Iterator<Item 
     let mut servers: Vec<_> = servers.collect();
     servers.sort_by_key(|to| (to.region != from, network.round_trip_ms(from, &to.region).unwrap_or(u32::MAX)));
     servers.into_iter().map(|server| server.url.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_gateway_is_sent_its_own_token_and_no_other_process_any_of_those() {
+        let target = Target {
+            genesis: "none".into(),
+            ca: None,
+            token: "ours".into(),
+            operator_tokens: [("hotel".into(), "hotel's".into())].into(),
+            gateways: vec![Endpoint::at("a"), Endpoint { token: Some("theirs".into()), ..Endpoint::at("b") }],
+            operator_gateways: vec![("hotel".into(), "c/".into())],
+            validators: Vec::new(),
+        };
+        let tokens = ["a", "b", "c", "d"].map(|url| own_token(&target, url).map(String::as_str));
+        assert_eq!(tokens, [Some("ours"), Some("theirs"), Some("hotel's"), None]);
+    }
 }

@@ -26,8 +26,8 @@ pub struct Reading {
 impl Reading {
     pub fn take(routes: &Routes) -> Result<Reading> {
         let (at, connections) = (Instant::now(), routes.connections()?);
-        let asked = routes.metrics_urls.iter().map(async |url| {
-            let text = connections.get(url, "/metrics", "", METRICS_WAIT_MAX).await.ok()?;
+        let asked = routes.metered.iter().map(async |(url, token)| {
+            let text = connections.get(url, "/metrics", token, METRICS_WAIT_MAX).await.ok()?;
             Some(counters(&String::from_utf8_lossy(&text)))
         });
         Ok(Reading { at, processes: runtime()?.block_on(futures_util::future::join_all(asked)) })
