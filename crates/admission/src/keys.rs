@@ -51,8 +51,10 @@ pub struct PendingKey {
     hash: u64,
     /// Another had it first.
     pub is_repeat: bool,
+    /// An earlier one was answered `pending`, and has ended.
+    pub was_pending: bool,
     /// Its client was told `pending`, so the hold outlives the write, however that ends.
-    pub(crate) is_kept: bool,
+    pub is_kept: bool,
 }
 
 impl PendingKeys {
@@ -64,8 +66,9 @@ impl PendingKeys {
     /// The key is that of a ledger's `operator`, or else the account's.
     pub fn insert(&self, operator: Option<u8>, key: &str) -> PendingKey {
         let (shard, hash) = self.find(operator, key);
-        let is_repeat = *shard.lock().in_flight.entry(hash).and_modify(|count| *count += 1).or_insert(1) > 1;
-        PendingKey { shard: shard.clone(), hash, is_repeat, is_kept: false }
+        let mut holds = shard.lock();
+        let is_repeat = *holds.in_flight.entry(hash).and_modify(|count| *count += 1).or_insert(1) > 1;
+        PendingKey { shard: shard.clone(), hash, is_repeat, was_pending: holds.kept.contains(&hash), is_kept: false }
     }
 
     pub fn contains(&self, operator: Option<u8>, key: &str) -> bool {

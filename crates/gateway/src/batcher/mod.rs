@@ -12,7 +12,7 @@ use std::time::Instant;
 use chimera_consensus::{Output, Refusal};
 use chimera_inventory::Receipts;
 use chimera_node::Replica;
-use chimera_ops::wire::{Body, Key};
+use chimera_ops::wire::{Body, Command, Key};
 use chimera_ops::{Assurance, Author, BatchSigner, BookingState, OpError, Reach, Reason};
 use chimera_types::{Draft, Entry, Hash, Height, Identity, LedgerId, Network, PartitionId, Secret, Transit};
 
@@ -144,6 +144,9 @@ impl Batcher {
     }
 
     pub fn enqueue(&mut self, mut write: Box<Write>, context: &mut Context) {
+        if let Some(answer) = write.id_as_repeat(context.partition).and_then(|id| context.shared.unheard.take(&id)) {
+            return self.deliver(*write, answer, context);
+        }
         // A refusal would use up the key. A repeated key goes through, to get its first outcome.
         if context.lacks_overlap && self.is_new_booking(&write, context) {
             return fail(vec![write], &errors::lacks_overlap(), context);
@@ -460,20 +463,39 @@ impl Batcher {
                     fail(vec![write], &errors::validators_changed(), context);
                     continue;
                 }
-                let Some(reply) = write.reply.take() else {
-                    self.repeats.forget(&write);
-                    continue;
+                let certify = |write: &mut Write| {
+                    write.certify(Assurance::Full, (&receipts, entry, command), proof, context.replica.app())
                 };
-                let certified =
-                    write.certify(Assurance::Full, (&receipts, entry, command), proof, context.replica.app());
-                let Some(ledger) = self.owner else {
-                    context.answer(reply, Answer::Certified(certified));
+                if write.reply.is_some() {
+                    let answer = Answer::Certified(certify(&mut write));
+                    write.wait_ms = write.wait_ms.saturating_sub(context.now_ms);
+                    self.deliver(*write, answer, context);
                     continue;
-                };
-                let wait_ms = write.wait_ms.saturating_sub(context.now_ms);
-                let (key, permit) = (write.command.key, write.permit);
-                self.unanswered.push(Unanswered { ledger, key, certified, wait_ms, reply, permit });
+                }
+                self.repeats.forget(&write);
+                if write.permit.key.as_ref().is_some_and(|key| key.is_kept)
+                    && receipts.put_off(entry, command).is_none()
+                    && let Some(id) = write.id_as_repeat(context.partition)
+                {
+                    // Only a write that has yet to arrive elsewhere needs its block's receipts, which may be large.
+                    let answer = match (certify(&mut write), self.owner) {
+                        (certified, None) => certified.whole_outcome(context.network).into(),
+                        (certified, Some(_)) => Answer::Certified(certified),
+                    };
+                    context.shared.unheard.keep(id, answer);
+                }
             }
+        }
+    }
+
+    /// The write's `wait_ms` is the time that is left.
+    fn deliver(&mut self, write: Write, answer: Answer, context: &mut Context) {
+        let Write { command: Command { key, .. }, wait_ms, reply: Some(reply), permit, .. } = write else { return };
+        match (self.owner, answer) {
+            (Some(ledger), Answer::Certified(certified)) => {
+                self.unanswered.push(Unanswered { ledger, key, certified, wait_ms, reply, permit })
+            }
+            (_, answer) => context.answer(reply, answer),
         }
     }
 

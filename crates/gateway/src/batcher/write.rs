@@ -8,7 +8,7 @@ use std::time::Instant;
 use chimera_inventory::{Holdings, Inventory, Receipts};
 use chimera_ops::wire::{Body, Command, PoolDigest};
 use chimera_ops::{Assurance, CountQuery, ErrorCode, Holding, OpError, Outcome, PoolNames, Reason, Salt, Seniority};
-use chimera_types::{Epoch, Height, LedgerId, Network, PartitionId, Transit};
+use chimera_types::{Epoch, Hash, Height, LedgerId, Network, PartitionId, Transit};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::reply::{Answer, Certified, Reply, SharedProof, Stamps};
@@ -187,6 +187,14 @@ impl Write {
 
     pub fn books(&self) -> bool {
         matches!(&self.command.body, Body::Book(bundle) if !bundle.gives_up)
+    }
+
+    /// What [its unheard outcome](crate::shared::Shared::unheard) is kept under, if its client has shown that it comes back.
+    pub(super) fn id_as_repeat(&mut self, partition: PartitionId) -> Option<Hash> {
+        self.permit.key.as_ref().filter(|key| key.is_repeat || key.was_pending)?;
+        self.names.lengthen(&mut self.command.body);
+        let Command { key, body } = &self.command;
+        Some(Hash::of("chimera/1/repeat", &(partition, self.operator, key, body.digest(&mut Vec::new()))))
     }
 
     /// Takes over the client of a `repeat`, if it has none and they are the same. A block gives overlap assurance only once.

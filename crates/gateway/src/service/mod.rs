@@ -132,7 +132,15 @@ fn batch(batchers: &mut [Batcher], queries: &mut Queries<Workflow>, write: Box<W
             .for_each(|query| queries.enqueue(query, context));
     }
     let batcher = batchers.iter_mut().find(|batcher| batcher.takes(&write));
-    batcher.expect("only writes that this process can sign are admitted").enqueue(write, context);
+    let batcher = batcher.expect("only writes that this process can sign are admitted");
+    batcher.enqueue(write, context);
+    await_arrivals(batcher, queries, context);
+}
+
+fn await_arrivals(batcher: &mut Batcher, queries: &mut Queries<Workflow>, context: &mut Context) {
+    for write in batcher.take_unanswered() {
+        queries.enqueue(workflows::await_arrival(context.partition, write), context);
+    }
 }
 
 impl Turn<'_> {
@@ -179,9 +187,7 @@ impl Turn<'_> {
             for (write, reason) in batcher.take_lacking() {
                 pulls.begin(write, reason, context);
             }
-            for write in batcher.take_unanswered() {
-                queries.enqueue(workflows::await_arrival(context.partition, write), context);
-            }
+            await_arrivals(batcher, queries, context);
         }
         if matches!(output, Output::Decided { .. } | Output::Restored) {
             queries.unblock();

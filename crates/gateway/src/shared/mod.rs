@@ -17,6 +17,7 @@ mod own_ledgers;
 mod sides;
 mod signing;
 mod surveys;
+mod unheard;
 
 use std::sync::{Arc, OnceLock};
 
@@ -50,6 +51,7 @@ pub use self::sides::{Base, Known};
 pub(crate) use self::signing::batch_signer;
 use self::surveys::Surveys;
 pub use self::surveys::{Looks, Pool};
+use self::unheard::Unheard;
 use crate::status::Role;
 
 /// A reader that has missed more looks at all of its partitions.
@@ -73,6 +75,7 @@ pub struct Shared {
     pub surveys: Surveys,
     pub appeals: Appeals,
     pub hearings: Hearings,
+    pub unheard: Unheard,
     pub health: Arc<Health>,
     network: RwLock<Arc<Network>>,
     node: OnceLock<Handle<()>>,
@@ -98,6 +101,7 @@ impl Shared {
             surveys,
             appeals,
             hearings,
+            unheard: Unheard::default(),
             health: Health::new()?.into(),
             network: network.into(),
             node,

@@ -162,6 +162,16 @@ impl Surveys {
         counts.into_iter().find(|&count| set.is_quorum(|member| word(member) <= count)).unwrap_or(0)
     }
 
+    /// Whether a quorum has looked at a closed partition `since` then, nobody has found pulled units of the pool there, and
+    /// none is on its way to a base chain that has `received` so many of its transfers.
+    pub fn is_drained(&self, place: (PartitionId, Pool), received: u64, since: Instant, set: &ValidatorSet) -> bool {
+        let is_stocked = self.stocked.lock().get(&place).is_some_and(|&asked| asked >= since);
+        let sent_home = self.sent_home.lock();
+        let word = |member: &Validator| sent_home.get(&place)?.get(&member.card.identity);
+        !is_stocked
+            && set.is_quorum(|member| word(member).is_some_and(|&(asked, sent)| asked >= since && sent <= received))
+    }
+
     /// The latest time since which a quorum has looked at a holder.
     pub fn surveyed_at(&self, place: (PartitionId, Pool), set: &ValidatorSet) -> Option<Instant> {
         let heard = self.heard.lock();

@@ -68,7 +68,9 @@ pub async fn judge(span: &Span, check: &Check) -> Answered {
             if verdict.reason == Some(Reason::Busy) {
                 let doubted = digests(bundle).filter(|pool| findings.doubted.contains(pool));
                 unread.extend(digests(bundle).any(|pool| findings.has_gap(pool)).then_some(findings.base));
-                unread.extend(doubted.flat_map(|pool| findings.unseen(pool)).filter(|&one| span.network.knows(one)));
+                unread.extend(
+                    doubted.flat_map(|pool| findings.out_of_reach(pool)).filter(|&one| span.network.knows(one)),
+                );
             }
             options.insert(at, verdict);
         }
@@ -119,7 +121,7 @@ async fn investigate(span: &Span, site: (LedgerId, PartitionId), group: Group) -
         if unsure.is_empty() {
             return Ok(findings);
         }
-        let needs_survey = |pool: &&_| findings.has_gap(pool) || findings.unseen(pool).next().is_some();
+        let needs_survey = |pool: &&_| findings.has_gap(pool) || findings.out_of_reach(pool).next().is_some();
         for &pool in unsure.intersection(&findings.doubted).filter(needs_survey) {
             shared.surveys.want(findings.base, (site.0, pool), since);
             shared.exclusions.want_inquiry(findings.base);
@@ -162,6 +164,9 @@ async fn look(
     stock.leave_out(|suspect, closure| {
         span.consistency() == Consistency::Local || shared.exclusions.inquire(((suspect, ledger), closure), since, base)
     });
+
+    // A local check takes the gateway's word for a closure, and validators tell only of those that they know.
+    stock.closed.retain(|_, _| span.consistency() == Consistency::Latest);
 
     let (judged, now_ms) = (options.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     let now_ms = shared.clocks.now_ms(ledger).unwrap_or(now_ms);
@@ -258,6 +263,15 @@ impl Findings {
         holders.copied().filter(|holder| !self.stocks.contains_key(holder))
     }
 
+    /// Those, and the ones that are closed to the account.
+    fn out_of_reach(&self, pool: &PoolDigest) -> impl Iterator<Item = PartitionId> {
+        self.unseen(pool).chain(self.closed(pool))
+    }
+
+    fn closed(&self, pool: &PoolDigest) -> impl Iterator<Item = PartitionId> {
+        self.stocks[&self.base].closed.get(pool).into_iter().flatten().copied()
+    }
+
     /// Whether validators have yet to look at so many holders that those aren't listed.
     fn has_gap(&self, pool: &PoolDigest) -> bool {
         self.stocks[&self.base].gaps.contains_key(pool)
@@ -301,7 +315,14 @@ impl Findings {
                 received: &received,
                 counted: &counted,
             };
-            if self.has_gap(&pool) || !surveys.complete(&looks, (ledger, pool), &self.set) {
+            let is_drained = |holder| {
+                let received = self.stocks[&self.base].received.get(&holder).copied().unwrap_or(0);
+                surveys.is_drained((holder, (ledger, pool)), received, since, &self.set)
+            };
+            if self.has_gap(&pool)
+                || !surveys.complete(&looks, (ledger, pool), &self.set)
+                || !self.closed(&pool).all(is_drained)
+            {
                 self.doubted.insert(pool);
             }
         }

@@ -43,6 +43,8 @@ pub struct Stock {
     pub capped_in: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// On a base chain: those of both that have turned the gateway away. They may have admitted the account again since.
     pub suspects: BTreeSet<PartitionId>,
+    /// On a base chain: those that were left out of `sources`. A booking recalls the units that others have pulled there.
+    pub closed: BTreeMap<PoolDigest, Vec<PartitionId>>,
     /// On a base chain: why `sources` may lack some.
     pub gaps: BTreeMap<PoolDigest, Gap>,
     /// What has left each pool, and may not have been seen to arrive.
@@ -77,7 +79,12 @@ impl Stock {
             let lists = [(&mut self.capped_in, Closure::InEffect), (&mut self.sources, Closure::Confirmed)];
             for (holders, closure) in lists.into_iter().take(if suspect.is_opened() { 1 } else { 2 }) {
                 if holders.values().any(|all| all.contains(&suspect)) && is_closed(suspect, closure) {
-                    holders.values_mut().for_each(|all| all.retain(|&holder| holder != suspect));
+                    for (&pool, all) in holders.iter_mut() {
+                        let left_out = all.extract_if(.., |holder| *holder == suspect).count() > 0;
+                        if left_out && closure == Closure::Confirmed {
+                            self.closed.entry(pool).or_default().push(suspect);
+                        }
+                    }
                 }
             }
         }

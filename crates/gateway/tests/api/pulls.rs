@@ -152,6 +152,32 @@ fn units_in_a_partition_that_a_gateway_does_not_follow_count_unless_that_is_clos
 }
 
 #[test]
+fn a_check_calls_no_room_sold_out_that_a_booking_would_recall_from_a_closed_partition() {
+    let cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    let placed =
+        json!({"op": "stock", "key": "p", "ledger": "hotel", "pool": "room", "units": "1-1", "partition": SHARED});
+    cluster.commit(ACCOUNT, &bundle("trip"));
+    cluster.commit(HOTEL, &placed);
+    cluster.commit(
+        RAIL,
+        &json!({"op": "admit_account", "key": "out", "ledger": "rail", "account": "market", "identities": []}),
+    );
+    assert_eq!(cluster.send(&room_alone("early")).reason, Some(Reason::SoldOut));
+    let check = json!({"op": "check", "options": [{"ledger": "hotel", "pools": ["room"], "count": 1}]});
+    let reason = || or_null(&cluster.send(&check), "/options/0/reason");
+    eventually("the placed room doesn't count", || reason() == "sold_out");
+
+    let revoke = json!({"op": "revoke", "key": "v", "ledger": "rail", "partition": SHARED, "account": "market",
+        "booking": "trip", "reason": "strike"});
+    cluster.commit(RAIL, &revoke);
+    eventually("the pulled room is at home", || {
+        let reason = reason();
+        assert_ne!(reason, "sold_out");
+        reason.is_null()
+    });
+}
+
+#[test]
 fn the_first_option_is_taken_wherever_its_units_lie() {
     let cluster = with_rooms_at_home("0-0", json!({"shared": true}));
     for (pool, partition) in [("near", SHARED), ("far", "hotel")] {
@@ -214,6 +240,28 @@ fn the_repeat_of_a_booking_whose_pulls_were_given_up_is_not_turned_away() {
     let line = |n| format!("{}\n", with(trip(format!("b{n}")), json!({"wait_ms": 8_000})));
     cluster.call("gateway", ACCOUNT, "/v1/stream", Some(&String::from_iter((0..200).map(line))));
     assert_eq!(cluster.send(&own).status, Status::Pending);
+}
+
+#[test]
+fn a_client_that_never_waits_gets_each_outcome_by_repeating_its_write() {
+    let cluster = with_rooms_at_home("0-0", json!({"shared": true}));
+    cluster.set_round_trip_to_r(100.0);
+    let poll = |token, op: Value| {
+        let (op, mut answer) = (with(op, json!({"wait_ms": 0})), chimera_ops::Outcome::default());
+        eventually("it has an outcome", || {
+            // A repeat that finds the last one in flight only takes its place.
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            answer = cluster.post("gateway", token, &op);
+            answer.is_final() || answer.error.as_ref().is_some_and(|error| !error.code.is_transient())
+        });
+        answer
+    };
+    assert_eq!(poll(ACCOUNT, bundle("first")).status, Status::Committed);
+    assert_eq!(poll(ACCOUNT, bundle("second")).reason, Some(Reason::SoldOut));
+    assert_eq!(at(&poll(ACCOUNT, with(bundle("first"), json!({"hold_ms": 9_000}))), "/error/code"), "key_reused");
+    let stock =
+        json!({"op": "stock", "key": "p", "ledger": "hotel", "pool": "placed", "units": "0-9", "partition": SHARED});
+    assert_eq!(poll(HOTEL, stock).status, Status::Committed);
 }
 
 #[test]
