@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chimera_ops::wire::{Key, PoolDigest};
 use chimera_ops::{BookingState, Effect, Held};
 
-use crate::evidence::facts::{Change, Facts, History, Move, Named};
+use crate::evidence::facts::{Answered, Change, Facts, History, Move, Named};
 use crate::evidence::moves::Moves;
 use crate::policy::restoring::Kind;
 use crate::records::Records;
@@ -253,7 +253,10 @@ impl Facts {
             let holds = kept.as_ref().map(|kept| &kept.holds).or(answered.as_ref().map(|lost| &lost.made.holds));
             self.leave_expired(named, (refers_to.clone(), holds.cloned().unwrap_or_default()), expired_ms);
         }
-        replacements.iter().for_each(|(_, original, made_ms)| self.of(original.clone()).later.note_use(*made_ms));
+        for (named, original, made_ms) in &replacements {
+            self.of(original.clone()).later.note_use(*made_ms);
+            self.heed_kept_legs(named, original, *made_ms);
+        }
         for (named, original, made_ms) in replacements {
             let History { later: old, ref changes, .. } = self.keys[&original];
             // A late plan has weighed it already, and its original needs no sparing.
@@ -277,6 +280,33 @@ impl Facts {
             ended.extend((!times.is_empty()).then(|| (named.clone(), times)));
         }
         ended.into_iter().for_each(|(named, times)| self.name(&named, times, Vec::new()));
+    }
+
+    /// A held replacement shows what the legs that it keeps had. If that is what one had before its last lost amendments,
+    /// those were made on another chain.
+    fn heed_kept_legs(&mut self, replacement: &Named, original: &Named, made_ms: u64) {
+        let Some(Answered { made, .. }) = &self.keys[replacement].answered else { return };
+        let kept = Vec::from_iter(made.holds.iter().filter(|held| made.legs.kept >> held.leg & 1 == 1).cloned());
+        let history = self.of(original.clone());
+        let first =
+            history.kept.as_ref().map(|own| &own.holds).or(history.answered.as_ref().map(|own| &own.made.holds));
+        let (first, mut passed) = (first.cloned().unwrap_or_default(), Vec::new());
+        for shown in kept.chunk_by(|one, other| one.leg == other.leg) {
+            let has = |own: &Held<PoolDigest>, held: &Held<PoolDigest>| {
+                own.pool == held.pool && held.units.without(&own.units).is_empty()
+            };
+            let has_all = |holds: &[Held<PoolDigest>]| shown.iter().all(|held| holds.iter().any(|own| has(own, held)));
+            let moved = history.moves.iter().filter(|own| own.moment().0 < made_ms);
+            let versions = (first.chunk_by(|one, other| one.leg == other.leg).map(|leg| (None, leg)))
+                .chain(moved.map(|own| (Some(own.moment()), &own.change.holds[..])));
+            let last = versions.filter(|(_, holds)| has_all(holds)).map(|(since, holds)| (since, holds[0].leg)).max();
+            let Some((since, leg)) = last else { continue };
+            passed.extend(history.moves.extract_if(.., |own| {
+                (own.is_lost && own.change.leg == leg) && (since < Some(own.moment()) && own.moment().0 < made_ms)
+            }));
+        }
+        let times = passed.iter().map(|own| own.moment().0).collect();
+        self.name(original, times, passed.into_iter().flat_map(|own| own.change.holds).collect());
     }
 
     /// The bookings and changes that the evidence proves, and that no plan can restore.

@@ -145,6 +145,12 @@ fn a_replacement_whose_legs_were_cancelled_in_vain_is_not_taken_for_confirmed() 
     check(histories(&lost, 1, &[]), false).unwrap();
 }
 
+#[test]
+fn a_further_recovery_leaves_out_an_amendment_that_a_later_replacement_shows_to_be_of_another_chain() {
+    let (lost, since) = ([(0, 0, 0), (10, 0, 1)], [(5, 0, 7), (0, 0, 0)]);
+    check(histories(&lost, 1, &since), false).unwrap();
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
