@@ -13,7 +13,7 @@ use crate::evidence::facts::{Answered, Change, Facts, History, Move, Named};
 use crate::evidence::moves::Moves;
 use crate::policy::restoring::Kind;
 use crate::records::Records;
-use crate::records::format::{Name, Ordinal, Role, head_of};
+use crate::records::format::{Name, Ordinal, Revocation, Role, head_of};
 use crate::records::live::Live;
 use crate::state::book::Book;
 use crate::state::side::Side;
@@ -56,8 +56,11 @@ impl Change {
         if let Change::Ended(end) = self { end.replaced_by.as_ref() } else { None }
     }
 
-    fn is_expiry(&self) -> bool {
-        matches!(self, Change::Ended(end) if end.state == BookingState::Expired)
+    /// Whether it is an end that only a hold can have: its expiry, or the amendment of the booking that it would replace.
+    fn ends_hold(&self) -> bool {
+        let is_for_amendment = |why: &Revocation| why.reason == Revocation::for_amendment(why.ledger).reason;
+        matches!(self, Change::Ended(end)
+            if end.state == BookingState::Expired || end.revocation.as_ref().is_some_and(is_for_amendment))
     }
 
     /// Whether a booking that stands so has yet to undergo it.
@@ -112,7 +115,7 @@ impl Facts {
         expired_ms: u64,
     ) {
         let history = self.of(named.clone());
-        let times = history.pass_over(|_, change| !change.is_expiry());
+        let times = history.pass_over(|_, change| !change.ends_hold());
         (history.moves, history.attested) = Default::default();
         original.into_iter().for_each(|key| self.of((named.0.clone(), key)).later.note_use(expired_ms));
         self.name(&named, times, holds);
@@ -235,13 +238,13 @@ impl Facts {
             let Some(made_ms) = history.made_ms() else { continue };
             let own = || history.changes.iter().filter(|(time_ms, _)| *time_ms >= made_ms);
             let amended = own().filter(|(_, change)| matches!(change, Change::Amended(_))).map(|own| own.0).max();
-            let expired_ms = own().filter(|(_, change)| change.is_expiry()).map(|own| own.0).min();
+            let expired_ms = own().filter(|(_, change)| change.ends_hold()).map(|own| own.0).min();
             let was_confirmed = own().any(|(_, change)| matches!(change, Change::Confirmed));
             history.later.note_use(amended.unwrap_or(0));
             if let Some(expired_ms) = expired_ms.filter(|_| was_confirmed) {
                 match history.later.is_given_up || history.refers_to.is_some() {
                     true => expired.push((named.clone(), expired_ms)),
-                    false => _ = history.pass_over(|_, change| change.is_expiry()),
+                    false => _ = history.pass_over(|_, change| change.ends_hold()),
                 }
             }
             if let Some(original) = originals.remove(named).filter(|_| history.holds_shown_at.is_none()) {

@@ -275,11 +275,12 @@ fn settle_units(bookings: &mut [Booking], ledger: LedgerId, on_sale: &BTreeMap<P
                     booking.ended_ms.is_some_and(|ended_ms| ended_ms <= since.0) || !(is_lost || was_lost);
                 let is_released = holder.leg_with(unit) & holder.at_tip.released != 0;
                 let may_replace = |key| is_lost && is_first && !is_released && booking.may_stand_beside(holder, key);
+                let is_surely_lost = if is_first { !booking.may_be_kept } else { is_lost };
                 match holder.leg_with(unit) == 0 || is_no_rival {
                     true => {}
                     // The holder has stood since, so the two had the unit on different chains.
                     false if is_lost && moment.0 < holder.later.stood_ms() && booking.leg_with(unit) == 0 => {}
-                    false if is_first && !booking.may_be_kept && moment.0 < holder.later.kept_ms => {
+                    false if is_surely_lost && moment.0 < holder.later.kept_ms => {
                         booking.overtake_legs(booking.leg_with(unit), ledger, 0)
                     }
                     false if may_replace(booking.replaces.as_ref()) => {

@@ -151,6 +151,18 @@ fn a_further_recovery_leaves_out_an_amendment_that_a_later_replacement_shows_to_
     check(histories(&lost, 1, &since), false).unwrap();
 }
 
+#[test]
+fn nor_does_it_confirm_a_replacement_that_an_amendment_has_ended_since() {
+    let (lost, since) = ([(0, 0, 0), (5, 0, 1), (7, 0, 0)], [(10, 1, 0)]);
+    check(histories(&lost, 2, &since), false).unwrap();
+}
+
+#[test]
+fn a_late_amendment_takes_no_unit_from_a_booking_that_was_used_since() {
+    let (lost, since) = ([(0, 0, 0), (0, 0, 0), (3, 0, 0), (8, 0, 0), (10, 2, 1)], [(5, 0, 1)]);
+    check(histories(&lost, 2, &since), false).unwrap();
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
