@@ -178,5 +178,5 @@ Each file records one decision or check: the problem, the options with their num
 - [Bugs, and how each was found](bugs.md). The later ones each have a file in [bugs/](bugs).
 - [The last wrong answers before 0.4.0](last-wrong-answers.md).
 - [The exact conditions of the open bugs](open-bugs.md).
-- [What 0.5.0 left open](left-open-in-0.5.0.md), and which fixes were tried.
+- What [0.5.0](left-open-in-0.5.0.md) and [0.6.0](left-open-in-0.6.0.md) left open, and which fixes were tried.
 - [Admitted limits](admitted-limits.md): those that follow from the design.

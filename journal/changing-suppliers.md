@@ -43,7 +43,7 @@ The intent seals where the change is decided with the account's `traveler_key`, 
 | The room and the flight | 157 | 129 |
 | No room, both legs or neither | 0 | 0 |
 
-Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile. A second run, with convoys and 57 kills, ended with 759 trains, 241 flights and nothing else, at 0.81 and 2.2 s.
+Another gateway finished 37 changes. The rival got 181 seats, and no room in 1,417 tries. A change took 0.77 s at the median, and 5.4 s at the 99th percentile. A second run, with convoys and 57 kills, ended with 759 trains, 241 flights and nothing else, at 0.81 and 2.2 s. A third, of a release build of 7ff1fc9e on a machine at a load of 300, had 78 gateways and 18 leaders killed. It ended with 719 trains, 281 flights and nothing else, and each change that had begun had one intent and one finish.
 
 These are milliseconds through each interface, by the rows of `benchmarks/features calls`: medians of nine, on `small` without delays, with a debug build on a busy machine.
 

@@ -40,6 +40,8 @@ These are medians of five without delays, on the same machine. No interface stan
 | Lower it | 415 | 416 | 427 | 425 |
 | Lower that of one pool | 383 | 528 | 370 | 463 |
 
+`benchmarks/counts` imports 3,285 counts from a file while 16 clients book. With a release build of 7ff1fc9e on a machine at a load of 300, its eleven imports took 0.49 to 1.27 s. The slowest had a version for each pool.
+
 The news of a debt has since been marked as urgent, as pulled units are. What that gains wasn't measured.
 
 ## What is left

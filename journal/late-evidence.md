@@ -42,9 +42,17 @@ A fourth round found a bug of 0.5.0. A held replacement was cancelled, and then 
 
 Two failures were the test's. One of those is a limit: if the later use is lost too, nothing tells a revocation or a cancel of some legs from one that came before that use on the same chain. A further recovery then restores it.
 
+A last round, of up to 1,200 histories for each of three seeds, found three more, one after the other:
+
+| History | What happened | Fix |
+|---|---|---|
+| The late plan left out an amendment for a newer held replacement, and the amendment's unit was sold since. | The further recovery restored the amendment, and so revoked the booking. | A replacement that keeps the leg's old units proves that the amendment is of another chain. |
+| A held replacement's confirmation was lost, and its original was amended since. | The further recovery ended the original for a replacement that was revoked. | That revocation, like an expiry, ends only a hold that isn't confirmed. |
+| A lost amendment took a unit of a booking that was used since. | The late plan revoked that booking, and its newer hold. | An amendment gives way as a lost booking does. |
+
 ## What is left
 
-- A last round, of up to 1,200 histories, failed once. The late plan had left out an amendment for a newer hold, and the amendment's unit had been sold since. The further recovery restored it, and so revoked the booking. `PROPTEST_RNG_SEED=6 PROPTEST_CASES=600` shows it. No fix was tried. A replacement that keeps the leg's old units would prove that the amendment is of another chain.
+- If the newer replacement doesn't keep the amended leg, nothing shows that the amendment is of another chain. A gateway's disk that lacks it would, but a disk may have gaps, and a wrong guess would drop a true amendment in a first recovery.
 - An expired hold whose extension was lost stays expired. A record can't make a hold open again without new deadlines in every gateway's mirror, for a hold that has usually run out by then.
 - An expired replacement that was paid for stays expired, and its original stands. Bringing it back is what left a traveler with neither in 0.5.0.
 

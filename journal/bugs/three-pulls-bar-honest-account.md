@@ -1,0 +1,17 @@
+# Three pulls in vain kept an honest account from a free unit
+
+**Found by** a tester (a model). Three of an account's bundles each pulled a pool's last room, and lost another leg to a rival. Its next booking of that room was `pending` for 74 s.
+
+**Cause.** The limit keeps an account from holding a unit in motion for ever. It lasted until the side forgot the claim, which takes one or two minutes. Earlier fixes removed the pulls that a gateway can foresee to be in vain, and a lost race isn't among those.
+
+| Option | Result |
+|---|---|
+| Forgive a pull whose booking was refused | Not built. An account can arrange such refusals. |
+| Allow another pull after a fixed rest | Not built. A hostile account could then move the unit every few seconds for ever, and race an honest one that has also used its three. |
+| **A rest of 4 s, which doubles with each further pull** | Chosen. Whoever has pulled least in vain goes first. |
+
+Others need only that the unit lies still for a round of theirs. A hostile account gets about eight pulls in three minutes, where it had three in one or two. A unit that has come home begins its rest anew, or going home would end it.
+
+**Cost.** None. A claim already had the time of its arrival.
+
+**Test.** `each_further_pull_in_vain_needs_twice_the_rest` in `inventory/tests/inventory/homing.rs`.
