@@ -98,6 +98,10 @@ pub fn key_not_accepted() -> OpError {
     OpError::new(ErrorCode::Unauthorized, "the ledgers do not accept this gateway's key")
 }
 
+pub fn key_not_accepted_in(partition: &str) -> OpError {
+    unauthorized(format!("some ledger of {partition} does not accept this gateway's key"))
+}
+
 pub fn records_not_shown() -> OpError {
     unauthorized("this gateway has no key for that which the ledgers accept, so it is not shown those records")
 }

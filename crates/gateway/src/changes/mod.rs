@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 pub use self::runs::Runs;
 use self::runs::{End, Halt};
 use self::steps::{Step, Steps, is_booked};
+use crate::errors;
 use crate::reply::{Outbox, Reply};
 use crate::router::{Router, WriteKind};
 
@@ -97,7 +98,13 @@ impl Change {
         let TripChange { old, booking, intent, venue, mut decision } = plan;
         let key = intent.key.clone();
         let sure = venue::make_sure(&steps, (venue, &key), kind, &inquiry).await;
-        let is_decided = sure.map_err(|failure| failure.0.error.map_or(Halt::Unfinished(None), Halt::Untouched))?;
+        let is_decided = sure.map_err(|failure| match failure.0.error {
+            // The client has asked for no records, and there are two partitions that it might mean.
+            Some(error) if [errors::records_not_shown(), errors::key_not_accepted()].contains(&error) => {
+                Halt::Untouched(errors::key_not_accepted_in(&inquiry.partition))
+            }
+            error => error.map_or(Halt::Unfinished(None), Halt::Untouched),
+        })?;
 
         let intent = steps.take(old, Step { salt, ..Step::settling(intent) }).await;
         let expires_ms = match (intent.status, intent.expires_ms) {

@@ -107,6 +107,7 @@ fn no_change_begins_while_its_new_partition_is_dark_or_has_removed_the_account()
     cluster.start_validator("r");
     cluster.commit(RAIL, &removal("rail"));
     eventually("it is turned away", || at(&cluster.send(&swap("train", 1)), "/error/code") == "unauthorized");
+    assert!(cluster.send(&swap("train", 1)).error.unwrap().message.starts_with("some ledger of rail"));
     assert_eq!((intents(&cluster, "gateway").len(), stay(&cluster, "gateway")), (0, (json!("booked"), 2)));
 }
 

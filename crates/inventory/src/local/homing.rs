@@ -32,9 +32,10 @@ impl Side {
         let leaves_list = self.summary.has_left && self.summary.rules.leavers_await_no_list();
         let awaits_list = self.summary.restoring.as_ref().is_some_and(|list| list.awaited.is_some() || !leaves_list);
         let can_leave = || self.summary.serves_pulls_to(self.base) && !awaits_list;
-        let is_due = self.summary.next_to_leave.is_some() || self.summary.returns.need_block(self.is_solo);
-        let leaving = is_due.then_some(self.pools.time_ms);
-        leaving.or(self.summary.pulled.next_look().map(|(due_ms, _)| due_ms)).filter(|_| can_leave())
+        let (time_ms, look) = (self.pools.time_ms, self.summary.pulled.next_look().map(|(due_ms, _)| due_ms));
+        let leaving =
+            self.summary.next_to_leave.map(|_| time_ms).or(self.summary.returns.due_ms(time_ms, self.is_solo));
+        leaving.into_iter().chain(look).min().filter(|_| can_leave())
     }
 
     /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools

@@ -4,6 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::storage::Tree;
 
+/// A leader records a verdict only about once a second, however many blocks it makes.
+const VERDICT_GAP_MS: u64 = 250;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Returns {
     due: Tree<u32, ()>,
@@ -26,9 +29,10 @@ impl Returns {
         }
     }
 
-    /// Whether a block should come for them. A solo one brings no verdict.
-    pub fn need_block(&self, is_solo: bool) -> bool {
-        !self.due.is_empty() || !(is_solo || self.unsettled.is_empty())
+    /// When a block should come for them, after one of this time. A solo one brings no verdict.
+    pub fn due_ms(&self, time_ms: u64, is_solo: bool) -> Option<u64> {
+        let for_verdict = (!is_solo && !self.unsettled.is_empty()).then_some(time_ms.saturating_add(VERDICT_GAP_MS));
+        (!self.due.is_empty()).then_some(time_ms).or(for_verdict)
     }
 
     pub fn take_next(&mut self) -> Option<u32> {

@@ -112,6 +112,17 @@ fn an_amendment_gets_its_own_rooms_again_while_the_pool_owes_some_and_no_others(
 }
 
 #[test]
+fn an_owed_room_that_awaits_a_verdict_asks_for_no_block_at_once() {
+    let mut world = world();
+    assert!(is_sold(&mut world, trip("a", 4)));
+    world.send(count(1, 1));
+    let chain = world.main();
+    let block = chain.commit(vec![chain.batch(&[amend("cancel", "undo", "a")])]);
+    let gap_ms = chain.app.due_ms().unwrap() - chain.blocks[&block].header.draft.time_ms;
+    assert!((100..=500).contains(&gap_ms), "{gap_ms}");
+}
+
+#[test]
 fn a_higher_count_first_cancels_the_debt() {
     let mut world = world();
     book(&mut world, trip("a", 4));
