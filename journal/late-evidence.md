@@ -42,7 +42,7 @@ A fourth round found a bug of 0.5.0. A held replacement was cancelled, and then 
 
 Two failures were the test's. One of those is a limit: if the later use is lost too, nothing tells a revocation or a cancel of some legs from one that came before that use on the same chain. A further recovery then restores it.
 
-A last round, of up to 1,200 histories for each of three seeds, found three more, one after the other:
+Further rounds found three more, one after the other. With those fixed, 1,200 histories of each of the seeds 6, 7 and 8 pass.
 
 | History | What happened | Fix |
 |---|---|---|
