@@ -437,6 +437,15 @@ mod tests {
     }
 
     #[test]
+    fn a_blocks_holder_is_asked_first_and_once_whatever_hints_follow() {
+        let (cx, mut fetcher) = (context(0), Fetcher::default());
+        fetcher.ask_holder(peer(5));
+        fetcher.hint(&cx, peer(2));
+        assert_eq!(ask(&mut fetcher, &cx).0, peer(5));
+        assert_ne!(ask(&mut fetcher, &cx).0, peer(5));
+    }
+
+    #[test]
     fn asking_a_peer_that_is_silent_already_is_not_repeated_at_once() {
         let (mut fetcher, mut cx, mut detector) = (Fetcher::default(), context(0), FailureDetector::default());
         let (mut outbox, block) = (Outbox::default(), Hash([1; 32]));

@@ -47,6 +47,29 @@ fn a_dormant_captain_that_is_cut_off_is_replaced_at_the_next_booking() {
 }
 
 #[test]
+fn a_new_captain_fetches_a_reported_block_from_its_reporter_however_far_that_is() {
+    // One is in each region. The partner's fourth validator doesn't report, so the captain hears all three.
+    let (holders, mute) = (&LEDGERS[5][..3], LEDGERS[5][3]);
+    for &holder in holders {
+        let (mut sea, id) = (Sea::new(Some(BEAT)), partition(&[0, 5]));
+        let (since, (captain, _)) = (sea.now, sea.leader(id));
+        sea.meddler = Some(Box::new(move |from, to, packet| match packet {
+            Packet::Signal(Signal::Slice(slice)) if slice.head.id.captain == secret(captain).identity() => {
+                to == holder || slice.head.aggregators.contains(&secret(to).identity())
+            }
+            Packet::Signal(Signal::Report { .. }) => from != mute,
+            _ => true,
+        }));
+        sea.submit(id, Command::Bundle(1));
+        sea.run(150);
+        sea.kill(captain);
+        sea.run(2_000);
+        let longest = sea.longest(since, all);
+        assert!(!sea.has_seen_rivals() && longest < 1_000 && sea.timed_out().is_empty(), "{holder}: {longest}");
+    }
+}
+
+#[test]
 fn a_base_chain_rests_through_a_lone_convoy_and_again_after_many() {
     let mut sea = Sea::new(Some(BEAT));
     sea.traffic.clear();
