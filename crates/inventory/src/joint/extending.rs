@@ -68,7 +68,7 @@ impl Market<'_> {
 
     /// Why its supplier doesn't allow these units to be held for so long. An offer is signed for one `hold_ms`.
     fn limit_on(&self, hold: &Live, held: &Held<Var>, hold_ms: u64) -> Option<Reason> {
-        let is_offered = hold.answer.trailer.labels.iter().any(|label| label.leg == held.leg && label.offer.is_some());
+        let is_offered = own_offers(hold).any(|label| label.leg == held.leg);
         let most_ms = self.policy(held.ledger, held.pool.0 as u32).and_then(|policy| policy.rules.max_hold_ms);
         is_offered.then_some(Reason::OfferKeys).or(most_ms.filter(|&most| hold_ms > most).map(|_| Reason::MaxHoldMs))
     }
@@ -85,6 +85,12 @@ impl Market<'_> {
     }
 }
 
+/// The labels of the legs whose offers may have been signed for this hold.
+fn own_offers(hold: &Live) -> impl Iterator<Item = &Label> {
+    let trailer = &hold.answer.trailer;
+    trailer.labels.iter().filter(|label| label.offer.is_some() && trailer.inherited_offers >> label.leg & 1 == 0)
+}
+
 /// The legs of a held replacement, as bits, whose units the original doesn't have on the same offer.
 fn newly_offered(hold: &Live, original: &Live) -> u8 {
     fn units(booking: &Live, leg: u8) -> impl Iterator<Item = (LedgerId, Var, &Units)> {
@@ -94,6 +100,5 @@ fn newly_offered(hold: &Live, original: &Live) -> u8 {
         let mut labels = original.answer.trailer.labels.iter();
         labels.any(|old| old.offer == new.offer && units(original, old.leg).eq(units(hold, new.leg)))
     };
-    let offered = hold.answer.trailer.labels.iter().filter(|label| label.offer.is_some() && !is_carried(label));
-    offered.fold(0, |bits, label| bits | 1 << label.leg)
+    own_offers(hold).filter(|label| !is_carried(label)).fold(0, |bits, label| bits | 1 << label.leg)
 }

@@ -91,7 +91,10 @@ impl Market<'_> {
         trailer.cancel_until.sort_unstable();
         trailer.cancel_until.dedup_by_key(|(leg, _)| *leg);
         trailer.labels.iter_mut().for_each(|label| label.leg = bundle.leg_number(label.leg));
+        let notes_offers = bundle.hold_ms.0 > 0 && self.book.summary.rules.changes_trips();
         for Label { leg, ledger, mark, offer } in kept.labels {
+            let is_inherited = notes_offers && offer.is_some() && bundle.offer_for_kept(leg).is_none();
+            trailer.inherited_offers |= u8::from(is_inherited) << leg;
             Label::edit(&mut trailer.labels, (ledger, leg), |own| (own.mark, own.offer) = (mark, own.offer.or(offer)));
         }
         for keep in bundle.kept.iter().filter(|keep| !bundle.adds_to(keep.leg)) {

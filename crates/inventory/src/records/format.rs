@@ -131,6 +131,9 @@ pub struct Trailer {
     /// That of a statement, after [`STATED_TAG`].
     #[borsh(skip)]
     pub stated: Option<Box<Stated>>,
+    /// In a held replacement, as bits: the legs whose offer is only their original's. They follow [`INHERITED_TAG`], if there are any.
+    #[borsh(skip)]
+    pub inherited_offers: u8,
 }
 
 /// What a leg's ledger has put on it. No other ledger is shown that.
@@ -175,6 +178,7 @@ pub struct LegNotes {
 const LEGS_TAG: u8 = 2;
 const LABELS_TAG: u8 = 3;
 const STATED_TAG: u8 = 4;
+const INHERITED_TAG: u8 = 5;
 
 /// Follows the time in the record of a revoked booking's state, or of its revoked legs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -224,6 +228,9 @@ impl Answer {
                     append(bytes, &(LABELS_TAG, &self.trailer.labels));
                 }
                 self.trailer.stated.iter().for_each(|stated| append(bytes, &(STATED_TAG, stated)));
+                if self.trailer.inherited_offers != 0 {
+                    bytes.extend([INHERITED_TAG, self.trailer.inherited_offers]);
+                }
             }
             bytes.extend(self.is_told_refusal.then_some(1));
         }
@@ -259,6 +266,9 @@ pub fn after_time(mut bytes: &[u8]) -> borsh::io::Result<(Trailer, bool)> {
     }
     if bytes.first() == Some(&STATED_TAG) {
         trailer.stated = Some(<(u8, _)>::deserialize(&mut bytes)?.1);
+    }
+    if bytes.first() == Some(&INHERITED_TAG) {
+        (_, trailer.inherited_offers) = <(u8, _)>::deserialize(&mut bytes)?;
     }
     Ok((trailer, !bytes.is_empty() && borsh::from_slice(bytes)?))
 }

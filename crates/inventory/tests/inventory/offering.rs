@@ -156,6 +156,20 @@ fn a_hold_that_keeps_a_leg_is_extended_unless_it_took_a_new_offer() {
 }
 
 #[test]
+fn an_old_offer_does_not_fix_the_time_of_a_hold_that_changes_its_leg_without_one() {
+    for change in [json!({"add": ["suite"]}), json!({"units": [1]})] {
+        let mut world = World::stocked();
+        world.stock("hotel", "suite", "0-9", "hotel+rail");
+        demand_offers(&mut world, json!({}));
+        world.send(offered(trip("a", 2), 1, |_| {}));
+        set_rules(&mut world, &["room"], json!({}));
+        assert_eq!(world.send(with(rebook("b", "a", change, 5), "hold_ms", 3_000)).reason, None);
+        assert_eq!(world.send(extend("e", "b", 9_000)).effect, Some(Effect::Extended));
+        assert_eq!(terms_of(&mut world, "b"), [(0, 1)]);
+    }
+}
+
+#[test]
 fn a_retired_night_neither_bars_nor_waives_the_offer_for_a_shorter_stay() {
     let nights = ["first", "second", "third"];
     for (kept, retired) in [(1, 1), (2, 1), (2, 3)].map(|(kept, retired)| (&nights[..kept], &nights[..retired])) {
