@@ -19,7 +19,7 @@ use crate::rulebook::Rulebook;
 /// A leg that is to go must have so long before its deadline, and so an intent lasts at least as long.
 pub const MARGIN_MS: u64 = 30_000;
 /// Nor does one last longer.
-const INTENT_MS: u64 = 3_600_000;
+pub const INTENT_MS: u64 = 3_600_000;
 /// Any gateway may give up a change that has been open for so long.
 const ORPHAN_MS: f64 = 15_000.0;
 /// No booking has more.

@@ -5,8 +5,10 @@ use std::cell::LazyCell;
 use foldhash::{HashMap, HashSet};
 
 use crate::bookings::{Fate, Fates};
+use crate::changing::{INTENT_MS, MARGIN_MS};
+use crate::expiry::CLOCK_SLACK_MS;
 use crate::history::{History, View};
-use crate::json::{Kind, Outcome, Request, Status};
+use crate::json::{Chain, Kind, Outcome, Request, Status};
 use crate::keys::{Place, Write};
 use crate::name::Name;
 use crate::report::{Promise, Report};
@@ -49,27 +51,51 @@ impl<'a> Settings<'a> {
     }
 }
 
-/// By account and partition, when its first change of suppliers was sent. Only that lets a removed account's keys linger there.
-struct Changers(HashMap<(Option<Name>, Name), f64>);
+/// The steps of changes of suppliers. Only those let a removed account's keys linger in a partition.
+struct Changers<'a> {
+    steps: HashMap<(Option<Name>, Chain), Vec<&'a Write<'a>>>,
+    /// For each chain with a step, its heights in order, each with a time that its block can't precede.
+    clocks: HashMap<Chain, Vec<(u64, f64)>>,
+}
 
-impl Changers {
-    fn new(writes: &[Write]) -> Self {
-        let mut first = HashMap::<_, f64>::default();
+impl<'a> Changers<'a> {
+    fn new(writes: &'a [Write]) -> Self {
+        let (mut steps, mut clocks) = (HashMap::<_, Vec<_>>::default(), HashMap::<_, Vec<(u64, f64)>>::default());
         for write in writes.iter().filter(|write| write.op.old_trip.is_some() || write.op.is_finish) {
-            let sent_ms = first.entry((write.account, write.chain.partition)).or_insert(f64::INFINITY);
-            *sent_ms = sent_ms.min(write.attempted_ms[0]);
+            steps.entry((write.account, write.chain)).or_default().push(write);
+            clocks.entry(write.chain).or_default();
         }
-        Self(first)
+        for write in writes.iter().filter(|write| write.outcome.is_some()) {
+            clocks.entry(write.chain).and_modify(|clock| clock.push((write.place.height, write.attempted_ms[0])));
+        }
+        for clock in clocks.values_mut() {
+            clock.sort_unstable_by_key(|&(height, _)| height);
+            (1..clock.len()).for_each(|at| clock[at].1 = clock[at].1.max(clock[at - 1].1));
+        }
+        Self { steps, clocks }
     }
 
     /// Whether this ledger may have removed the write's account while that had a change under way in the partition.
     fn may_be_parting(&self, settings: &Settings, ledger: Name, write: &Write) -> bool {
+        let Some(steps) = self.steps.get(&(write.account, write.chain)) else { return false };
+        // Keys go at the end of a block, so only the blocks before the write's show that their time was up.
+        let clock = &self.clocks[&write.chain];
+        let earlier = clock[..clock.partition_point(|&(height, _)| height < write.place.height)].last();
+        let passed_ms = earlier.map_or(f64::NEG_INFINITY, |&(_, sent_ms)| sent_ms - CLOCK_SLACK_MS);
         let removes = |op: Option<&Request>| op.is_some_and(|op| op.identities.is_empty());
         let mut accounts = settings.0.keys().filter(|(kind, of, account)| {
             (*kind, *of) == (Kind::AdmitAccount, ledger) && write.account.is_none_or(|own| Some(own) == *account)
         });
-        self.0.get(&(write.account, write.chain.partition)).is_some_and(|&sent_ms| sent_ms <= write.known_ms)
-            && accounts.any(|&(kind, _, account)| settings.may_for(account, kind, ledger, write, removes))
+        accounts.any(|&of| {
+            // A finish stands for its intent too. Only an account that still has its keys can begin either step.
+            let lingers = |step: &&Write| {
+                let life_ms = if step.op.is_finish { INTENT_MS } else { MARGIN_MS } as f64;
+                let began = [step.attempted_ms[0].max(passed_ms - life_ms), step.known_ms.min(write.known_ms)];
+                (began[0] <= began[1] && passed_ms <= step.known_ms + MARGIN_MS as f64)
+                    && !settings.between(of, began).all(removes)
+            };
+            settings.between(of, write.span()).any(removes) && steps.iter().any(lingers)
+        })
     }
 }
 

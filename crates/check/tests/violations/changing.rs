@@ -236,6 +236,35 @@ fn a_removed_accounts_keys_linger_only_where_it_changes_a_trip_and_book_nothing(
 }
 
 #[test]
+fn a_removed_accounts_keys_go_half_a_minute_after_its_last_step_or_with_its_intent() {
+    let removal = |ledger: &str| {
+        order("admit_account", 2, json!({"ledger": ledger, "pools": [], "account": "tours", "identities": []}))
+    };
+    let signed = |line| with(line, json!({"account": "tours", "signer": "old"}));
+    let (done, open) = (flight(json!([seat()])), pending(flight(json!([]))));
+    // Of two refusals at that time, the first one's block must have ended the keys.
+    let refusals = |change: &Value, at_ms: u64, (ledger, booking): (&str, &Value)| {
+        let refusal = |height: u64| {
+            let rest = json!({"op": {"key": format!("c{height}")}, "outcome": {"leg": null, "height": height}});
+            during(at_ms, at_ms + 5, signed(with(refused(booking.clone(), "account_suspended"), rest)))
+        };
+        vec![signed(book("a", 1, &[0], &[0])), signed(change.clone()), removal(ledger), refusal(5), refusal(6)]
+    };
+    let in_old = book("c", 5, &[1], &[1]);
+    let in_new =
+        committed(json!({"op": "book", "legs": [{"ledger": "air", "pools": ["flight"], "count": 1}]}), 5, json!({}));
+    let (old, new) = (("hotel", &in_old), ("air", &in_new));
+    for (change, place, until_ms) in
+        [(&done, old, 30_000), (&done, new, 30_000), (&open, new, 30_000), (&open, old, 3_600_000)]
+    {
+        passes(&refusals(change, until_ms, place));
+        let late = refusals(change, until_ms + 2_000, place);
+        passes(&late[..4]);
+        [Promise::AcceptedKeys, Promise::AccountStanding].into_iter().for_each(|promise| breaks(promise, &late));
+    }
+}
+
+#[test]
 fn only_the_accounts_feed_shows_how_a_change_has_ended() {
     let item = |height: u64, holds, more| {
         with(json!({"height": height, "account": "tours", "booking": "a", "state": "booked", "holds": holds}), more)
