@@ -7,14 +7,15 @@ use std::num::NonZeroU64;
 
 use chimera_ops::wire::{Body, Command, Key};
 use chimera_ops::{
-    Amend, Author, Book, DECISION_MARGIN_MS, Effect, FinishBody, GiveUpBody, INTENT_MS, IntentBody, Leaf, Operation,
-    Reason,
+    AdmitAccount, Amend, Author, Book, DECISION_MARGIN_MS, Effect, FinishBody, GiveUpBody, INTENT_MS, IntentBody, Leaf,
+    Operation, Reason,
 };
 use chimera_types::{Draft, Hash, LedgerId, Network, PartitionId};
 
 use crate::books::{Booking, Books, Entered, Unit};
+use crate::cast::ACCOUNTS;
 use crate::clients::Order;
-use crate::world::World;
+use crate::world::{SECOND, World};
 use crate::{Path, Verdict, ensure};
 
 pub const CHANGING_BIT: u64 = 1 << 51;
@@ -34,8 +35,15 @@ pub struct Change {
 #[derive(Debug, Clone)]
 pub enum Step {
     Intent(Change),
-    Decision { change: Change, until_ms: u64 },
-    Finish { change: Change, is_booked: bool },
+    /// Its partition can't tell whether there is a `change`.
+    Decision {
+        change: Option<Change>,
+        until_ms: u64,
+    },
+    Finish {
+        change: Change,
+        is_booked: bool,
+    },
 }
 
 /// One that is open, as the books have it. It may outlast its booking.
@@ -122,6 +130,11 @@ impl Order {
 }
 
 impl Books {
+    pub fn begin_partings(&mut self, draft: &Draft) {
+        let open = self.intents.values().filter(|intent| intent.change.old == draft.partition);
+        self.partings.begin(draft, open.map(|intent| intent.author.clone()));
+    }
+
     pub fn has_open_intent(&self, partition: PartitionId, author: &Author) -> bool {
         self.intents.values().any(|intent| (intent.change.old, &intent.author) == (partition, author))
     }
@@ -156,6 +169,38 @@ impl World {
         (order.author, order.step) = (author, Some(Step::Intent(change)));
     }
 
+    pub fn is_decision(&self, leaf: &Leaf) -> bool {
+        let step = self.clients.orders.get(&leaf.key.to_string()).and_then(|order| order.step.as_ref());
+        matches!(step, Some(Step::Decision { .. })) && !has_half_a_digest(leaf)
+    }
+
+    /// An account is removed right after some changes, and goes on sending decisions for longer than its keys may last.
+    pub fn outlast_a_removal(&mut self) -> Verdict {
+        let (ledger, account) = (self.any_sound_ledger(), self.dice.pick(&ACCOUNTS[1..]));
+        let decide = |world: &mut World, partition| {
+            let (book, until_ms) = (Book { terms: None, ..world.bundle(partition) }, u64::MAX);
+            let order = world.order(Operation::Book(book));
+            (order.author, order.step) =
+                (Author::Account(account.into()), Some(Step::Decision { change: None, until_ms }));
+        };
+        for partition in self.partitions_of(ledger) {
+            if self.dice.percent(50) { decide(self, partition) } else { self.order_a_change(partition) }
+        }
+        self.demand("changes are answered", |world| world.all_answered(|_| true))?;
+        let (key, name) = (self.clients.next_key(), self.network.ledger(ledger).name.clone());
+        self.order(Operation::AdmitAccount(AdmitAccount {
+            key,
+            ledger: name,
+            account: account.into(),
+            identities: Vec::new(),
+        }));
+        for _ in 0..8 {
+            self.run_until(6 * SECOND, |_| false)?;
+            self.partitions_of(ledger).into_iter().for_each(|partition| decide(self, partition));
+        }
+        Ok(())
+    }
+
     /// Before an intent is entered: the sales in the pool with rules whose legs it would give up, each as a ledger and a booking.
     pub fn sales_given_up_by(&self, leaf: &Leaf) -> Vec<(LedgerId, String)> {
         let step = self.clients.orders.get(&leaf.key.to_string()).and_then(|order| order.step.as_ref());
@@ -177,9 +222,9 @@ impl World {
                 let book = Book { terms: None, ..self.bundle(change.new) };
                 let order = self.order(Operation::Book(book));
                 (order.author, order.is_impatient) = (leaf.author.clone(), is_impatient);
-                order.step = Some(Step::Decision { change, until_ms });
+                order.step = Some(Step::Decision { change: Some(change), until_ms });
             }
-            (Step::Decision { change, .. }, _) => {
+            (Step::Decision { change: Some(change), .. }, _) => {
                 self.order_a_finish(change, leaf.verdict.reason.is_none(), leaf.author.clone());
             }
             _ => {}
@@ -214,7 +259,6 @@ impl World {
             }
             Step::Finish { change, is_booked } => self.enter_finish(change, *is_booked, (leaf, units))?,
         };
-        self.books.changers.insert((draft.partition, leaf.author.clone()));
         path.into_iter().for_each(|path| self.coverage.reach(path));
         Ok(())
     }

@@ -3,13 +3,14 @@
 //! No outcome says which units a count has stocked or withdrawn. So a validator is asked, and the books then see that those were
 //! new or free, that no sale passes a count, and that each pool ends with as many units as its count or its bookings call for.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chimera_inventory::{PoolView, View};
 use chimera_ops::{Effect, Leaf, Operation, PoolRules, Reason, SetCapacity, SetRules};
 use chimera_types::{Draft, LedgerId};
 
 use crate::books::{Entered, Unit};
+use crate::debts::Debts;
 use crate::workload::{POOLS, pool_named};
 use crate::world::World;
 use crate::{Path, Verdict, ensure};
@@ -33,8 +34,10 @@ pub type Matches = VecDeque<(Vec<Unit>, bool)>;
 pub struct Tallies {
     /// Of the block that is being entered, those that are still to be.
     pub matches: Matches,
-    /// The pools that an operator has withdrawn from, and may so have left short of their counts.
-    pub short: BTreeSet<(LedgerId, usize)>,
+    /// The pools that an operator has withdrawn from, and may so have left short of their counts. Each has the number that
+    /// went in shared partitions, of which the base chain may not have heard.
+    pub short: BTreeMap<(LedgerId, usize), usize>,
+    pub debts: Debts,
 }
 
 /// Its free units then read as pending.
@@ -107,25 +110,38 @@ impl World {
         while set.units.is_some_and(|most| self.is_match_due(&taken, most as usize, draft)) {
             self.enter_next_match(draft)?;
         }
+        self.note_debts(ledger, draft);
         let owes = |&pool: &usize| set.units.is_some_and(|most| self.booked(ledger, pool).len() > most as usize);
         Ok(taken.iter().any(owes).then_some(Path::CountBelowBookings))
     }
 
     /// Whether the block's next match is the work of a count of these pools, and not of a later one or of the block's end.
     fn is_match_due(&self, pools: &[usize], most: usize, draft: &Draft) -> bool {
-        let Tallies { matches, short } = &self.tallies;
+        let Tallies { matches, short, .. } = &self.tallies;
         let Some((units, is_stocked)) = matches.front().filter(|(units, _)| pools.contains(&units[0].1)) else {
             return false;
         };
         let (ledger, pool, _) = units[0];
         // The base chain may not have heard of a withdrawal yet, and so go by more units.
-        let (stocked, may_lag) = (self.stocked(ledger, pool), short.contains(&(ledger, pool)));
+        let (stocked, may_lag) = (self.stocked(ledger, pool), short.contains_key(&(ledger, pool)));
         if *is_stocked {
             let are_new = units.iter().all(|unit| !self.books.places.contains_key(unit));
             return are_new && stocked + units.len() <= most;
         }
         let holds_up_stock = may_lag && matches.iter().any(|(_, is_stocked)| *is_stocked);
         (stocked > most || holds_up_stock) && self.books.take("", units, draft.partition, None).is_ok()
+    }
+
+    /// After each count, and at the end of a block.
+    pub fn note_debts(&mut self, ledger: LedgerId, draft: &Draft) {
+        if draft.partition != self.network.base_chain(ledger) {
+            return;
+        }
+        for (pool, count) in self.rules.counts(ledger).into_iter().enumerate() {
+            let known = self.stocked(ledger, pool) + self.tallies.short.get(&(ledger, pool)).unwrap_or(&0);
+            let owed = count.units.map_or(0, |most| known.saturating_sub(most as usize));
+            self.tallies.debts.note(ledger, pool, draft.height, owed);
+        }
     }
 
     /// At the end of a block.
@@ -185,7 +201,7 @@ impl World {
         for (pool, count) in live {
             let Some(most) = count.units.map(|most| most as usize) else { continue };
             let (stocked, due) = (self.stocked(ledger, pool), most.max(self.booked(ledger, pool).len()));
-            let is_met = stocked == due || (stocked < due && self.tallies.short.contains(&(ledger, pool)));
+            let is_met = stocked == due || (stocked < due && self.tallies.short.contains_key(&(ledger, pool)));
             ensure!(is_met, "ledger {ledger}'s {} has {stocked} units and not {due}, with {count:?}", POOLS[pool]);
             let base = self.replica(self.gateway_seat(self.network.base_chain(ledger))).ok_or("the gateway is down")?;
             let shown = base.app().read_pool(View::Decided, ledger, POOLS[pool]).capacity;

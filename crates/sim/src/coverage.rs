@@ -268,13 +268,15 @@ paths! {
     /// It left one that was dark or Byzantine, and its units came home.
     LeftAlone,
     RefusedForLeaving,
-    /// A finish released the legs that were to go. This and the next six take a seed with changes of suppliers.
+    /// A finish released the legs that were to go. This and the next seven take a seed with changes of suppliers.
     SuppliersChanged,
     ChangeDropped,
     /// A leg that was to go had been revoked, so the booking ended when its change failed.
     RevokedAfterChange,
     DecidedTooLate,
     IntentExpired,
+    /// A removed account's last keys were still in use.
+    Parted,
     /// A replacement added a pool to a leg that it kept.
     PoolAdded,
     /// One had no leg on one of its partition's ledgers.

@@ -177,7 +177,9 @@ impl World {
         }
         ensure!(self.pulls.served.insert(key.clone()), "{key} was served twice");
         ensure!(draft.time_ms < self.pulls.since_ms[&key] + PULL_LIFE_MS, "{key} was served after it had run out");
-        self.send_shared_units(&key, (&units, to), draft, versions)?;
+        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
+        ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
+        self.send_units(&key, (&units, to), draft)?;
         self.books.pulled.extend(&units);
         if self.pulls.of_quota.contains(&key) || units.iter().any(|unit| POOLS[unit.1] == RULED || self.has_counts) {
             self.rules.note_shipment(ledger, draft, to);
@@ -189,24 +191,34 @@ impl World {
         Ok(())
     }
 
-    /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed, unless the pool
-    /// has a count.
+    /// P3: a block sends home only what a pull could take, and only in an outage what the operator has placed. Beyond that it sends
+    /// at most as many as a pool owes.
     pub fn enter_sent_home(&mut self, units: &[Unit], draft: &Draft, versions: usize) -> Verdict {
         let Some(&(ledger, ..)) = units.first() else { return Ok(()) };
+        let (base, from) = (self.network.base_chain(ledger), draft.partition);
         if self.rules.may_have_left(draft, ledger, &self.network) {
-            return self.send_units("a side that has left", (units, self.network.base_chain(ledger)), draft);
+            return self.send_units("a side that has left", (units, base), draft);
         }
-        let has_count = |unit: &Unit| self.rules.counts_since(draft, ledger, unit.1).any(|count| count.units.is_some());
-        let (owed, units): (Vec<Unit>, Vec<Unit>) = units.iter().partition(|unit| has_count(unit));
-        let (units, is_solo) = (&units[..], draft.links.len() < self.network.ledgers_of(draft.partition).len());
-        if owed.iter().any(|unit| !self.books.pulled.contains(unit)) {
-            self.coverage.reach(if is_solo { Path::OwedUnitsReturnedWhileSolo } else { Path::OwedUnitsReturned });
+        let is_solo = draft.links.len() < self.network.ledgers_of(from).len();
+        for pool in BTreeSet::from_iter(units.iter().map(|unit| unit.1)) {
+            let own = units.iter().filter(|unit| unit.1 == pool);
+            let is_placed = |unit: &Unit| !self.books.pulled.contains(unit);
+            let must_stay =
+                |unit: &&Unit| (is_placed(unit) && !is_solo) || !self.rules.may_be_shared(draft, versions, **unit);
+            let (kept, owed) =
+                (Vec::from_iter(own.clone().filter(must_stay)), self.tallies.debts.most_in(draft, ledger, pool));
+            ensure!(
+                kept.len() <= owed,
+                "{kept:?} went home from {from}, are placed or not shared, and {owed} are owed"
+            );
+            self.coverage.reach(match (own.copied().any(|unit| is_placed(&unit)), owed > 0, is_solo) {
+                (false, ..) => Path::IdleWentHome,
+                (true, false, _) => Path::SentHome,
+                (true, true, false) => Path::OwedUnitsReturned,
+                (true, true, true) => Path::OwedUnitsReturnedWhileSolo,
+            });
         }
-        self.send_units("a pool that owes units", (&owed, self.network.base_chain(ledger)), draft)?;
-        let were_pulled = units.iter().all(|unit| self.books.pulled.contains(unit));
-        ensure!(were_pulled || is_solo, "{units:?} went home from {}, where the operator put some", draft.partition);
-        self.coverage.reach(if were_pulled { Path::IdleWentHome } else { Path::SentHome });
-        self.send_shared_units("a block", (units, self.network.base_chain(ledger)), draft, versions)
+        self.send_units("a block", (units, base), draft)
     }
 
     /// No account keeps units from others by pulling: those that nobody has booked end up on the base chain.
@@ -224,18 +236,6 @@ impl World {
         }
         let stranded = self.books.pulled.iter().find(is_stranded);
         stranded.map_or(Ok(()), |unit| Err(format!("{unit:?} is idle in partition {}", self.books.places[unit])))
-    }
-
-    fn send_shared_units(
-        &mut self,
-        key: &str,
-        (units, to): (&[Unit], PartitionId),
-        draft: &Draft,
-        versions: usize,
-    ) -> Verdict {
-        let is_shared = |unit: &Unit| self.rules.may_be_shared(draft, versions, *unit);
-        ensure!(units.iter().all(is_shared), "{key} took {units:?}, which are closed or not shared");
-        self.send_units(key, (units, to), draft)
     }
 
     fn send_units(&mut self, key: &str, (units, to): (&[Unit], PartitionId), draft: &Draft) -> Verdict {

@@ -44,6 +44,9 @@ impl World {
         self.open_the_rest()?;
         if self.cast.rogue.is_none() {
             self.read_while_partners_are_dark()?;
+            if self.has_changes && self.dice.percent(20) {
+                self.outlast_a_removal()?;
+            }
         }
         self.calm_down()?;
         if self.timing.beat.is_some() && self.cast.adversaries.is_empty() {

@@ -180,6 +180,7 @@ impl World {
                 self.check_decided(ledger, hash, &block)?;
                 self.restarts.note_decision(seat, ledger, self.now);
                 self.note_arrivals(seat, ledger);
+                self.note_news_of_debts(seat, ledger);
                 self.answer(seat, hash, Some(ledger))?;
                 self.forge_a_proof(seat, ledger, hash)?;
                 self.forge_an_import(seat, ledger, hash)?;

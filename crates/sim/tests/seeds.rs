@@ -90,8 +90,14 @@ fn a_ledger_leaves_listed_and_opened_partitions_whatever_its_partner_does() {
 
 #[test]
 fn trips_change_their_suppliers_amid_everything_else() {
-    let paths =
-        [Path::SuppliersChanged, Path::ChangeDropped, Path::DecidedTooLate, Path::PoolAdded, Path::LedgerDropped];
+    let paths = [
+        Path::SuppliersChanged,
+        Path::ChangeDropped,
+        Path::DecidedTooLate,
+        Path::PoolAdded,
+        Path::LedgerDropped,
+        Path::Parted,
+    ];
     assert_reached(&pass(CHANGING_BIT, 48), &paths);
 }
 

@@ -26,6 +26,7 @@ impl World {
         let (draft, held_before) = (&block.header.draft, self.books.bookings.len());
         self.books.note_arrivals();
         if committed && !draft.is_merge() {
+            self.books.begin_partings(draft);
             let has_lapsed = |b: &Booking| b.ends_above.is_some_and(|solo| solo < draft.height);
             let is_due = |b: &Booking| {
                 b.partition == draft.partition && b.expires_ms.is_some_and(|at| at <= draft.time_ms || has_lapsed(b))
@@ -63,7 +64,7 @@ impl World {
                     height,
                     sets,
                     repeat,
-                    follows_change: self.books.changers.contains(&(partition, leaf.author.clone())),
+                    underway: self.books.partings.underway(draft, &leaf.author, !repeat && self.is_decision(leaf)),
                     would_hold,
                     confirms,
                     extends,
@@ -108,6 +109,7 @@ impl World {
             }
         }
         self.enter_matches(draft)?;
+        self.note_debts(ledger, draft);
         if committed {
             self.books.latest.insert(draft.partition, draft.height);
         }

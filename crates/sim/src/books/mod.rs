@@ -11,6 +11,7 @@ use chimera_ops::{Author, Leaf, Outcome, Units};
 use chimera_types::{Draft, Height, LedgerId, PartitionId};
 
 use crate::changing::Intent;
+use crate::parting::Partings;
 use crate::workload::POOLS;
 use crate::{Path, Verdict, ensure};
 
@@ -83,8 +84,7 @@ pub struct Books {
     pub bookings: BTreeMap<String, Booking>,
     /// By their bookings.
     pub intents: BTreeMap<String, Intent>,
-    /// Where each account has had an intent or a decision.
-    pub changers: BTreeSet<(PartitionId, Author)>,
+    pub partings: Partings,
     /// When each key got its first outcome, and all that it has had. Only one that was pruned gets another.
     keys: BTreeMap<String, (u64, Vec<Leaf>)>,
     /// A partition's live bookings after each committed block that changed them.

@@ -54,7 +54,10 @@ impl World {
             Operation::Withdraw(_) => {
                 self.books.take_out(key, &units, draft.partition)?;
                 self.books.places.retain(|unit, _| !units.contains(unit));
-                self.tallies.short.extend(units.iter().map(|unit| (unit.0, unit.1)));
+                let is_away = draft.partition != network.base_chain(ledger);
+                for unit in &units {
+                    *self.tallies.short.entry((unit.0, unit.1)).or_default() += usize::from(is_away);
+                }
                 Some(Path::Withdrawn)
             }
             Operation::Revoke(revoke) if revoke.booking.is_none() => {

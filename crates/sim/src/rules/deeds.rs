@@ -23,7 +23,14 @@ impl World {
             };
             let concerned = ledgers.filter(|&ledger| deed.leaf.author.operator().is_none_or(|own| own == ledger));
             let sides: Vec<_> = concerned.map(in_force).collect();
-            let path = self.judge(&deed, &sides, number).map_err(|problem| {
+            let author = &deed.leaf.author;
+            let is_removed = sides.iter().any(|(_, versions)| versions.iter().all(|it| it.has_no_keys_for(author)));
+            let needs_keys =
+                self.books.partings.needs_keys((deed.partition, author.clone()), deed.underway, is_removed);
+            if needs_keys && is_removed {
+                self.coverage.reach(Path::Parted);
+            }
+            let path = self.judge(&deed, &sides, number, needs_keys).map_err(|problem| {
                 format!("{} at height {} of partition {}: {problem}", deed.leaf.key, deed.height, deed.partition)
             })?;
             path.into_iter().for_each(|path| self.coverage.reach(path));
@@ -52,7 +59,13 @@ impl World {
         sources.into_iter().flat_map(|(from, height, _)| self.rules.candidates(from, ledger, height)).collect()
     }
 
-    fn judge(&self, deed: &Deed, sides: &[(LedgerId, &[Version])], number: usize) -> Result<Option<Path>, String> {
+    fn judge(
+        &self,
+        deed: &Deed,
+        sides: &[(LedgerId, &[Version])],
+        number: usize,
+        needs_keys: bool,
+    ) -> Result<Option<Path>, String> {
         let Leaf { author, verdict, key, .. } = &deed.leaf;
         let may_all = |holds: &dyn Fn(LedgerId, &Version) -> bool| {
             sides.iter().all(|(ledger, versions)| versions.iter().any(|version| holds(*ledger, version)))
@@ -71,7 +84,7 @@ impl World {
             op => op == Some(OpKind::Finish),
         };
         let is_parting = |rules: &Version| {
-            (deed.follows_change && (deed.repeat || begins_nothing))
+            (needs_keys && (deed.repeat || begins_nothing))
                 && deed.signer.is_some_and(|signer| rules.has_removed(author, &signer))
         };
         ensure!(may_all(&|_, rules| admits(rules) || is_parting(rules)), "its signer doesn't speak for {author:?}");
@@ -133,9 +146,8 @@ impl World {
             }
             Some(Reason::HasCapacity) if books => (may_rule(&names_tokens), Path::RefusedByRule),
             Some(Reason::AccountSuspended) => {
-                let is_removed = |rules: &Version| rules.account(author).is_some_and(|own| own.identities.is_empty());
                 let suspends =
-                    |_, rules: &Version| rules.suspends(author) || (deed.follows_change && is_removed(rules));
+                    |_, rules: &Version| rules.suspends(author) || (needs_keys && rules.has_no_keys_for(author));
                 (may_any(&suspends), Path::RefusedSuspended)
             }
             Some(Reason::NotAllowed) => {

@@ -14,6 +14,7 @@ use crate::books::Unit;
 use crate::cast::{ACCOUNTS, KEYS};
 use crate::counting::{Count, Counts, take_count};
 use crate::keeping::Kept;
+use crate::parting::Underway;
 use crate::workload::{POOLS, RULED, pool_named};
 use crate::world::{Seat, World};
 use crate::{Path, Verdict, ensure};
@@ -58,6 +59,10 @@ impl Version {
         self.account(author).is_some_and(|account| account.identities.is_empty() && account.last_keys.contains(signer))
     }
 
+    fn has_no_keys_for(&self, author: &Author) -> bool {
+        self.account(author).is_some_and(|account| account.identities.is_empty())
+    }
+
     fn account(&self, author: &Author) -> Option<&Account> {
         if let Author::Account(name) = author { self.accounts.get(name) } else { None }
     }
@@ -93,8 +98,7 @@ pub struct Deed {
     pub sets: Vec<SetId>,
     /// It only repeats its key's outcome.
     pub repeat: bool,
-    /// Its account has had an intent or a decision in this partition.
-    pub follows_change: bool,
+    pub underway: Underway,
     /// For each ledger on which a bundle wants more than it gives back, the least and the most that its account would
     /// then hold. They differ by the bookings that are on retired pools.
     pub would_hold: BTreeMap<LedgerId, (usize, usize)>,
@@ -376,8 +380,10 @@ impl World {
                     let admits = |ledger| {
                         let is_parting = self.rules.latest(ledger).has_removed(&author, &key)
                             && self.books.has_open_intent(partition, &author);
-                        (self.rules.admits(ledger, &author, &key) || is_parting)
-                            && self.is_introduced(&author, ledger, partition)
+                        // A base chain tells its gateways nothing more of a removed account.
+                        is_parting
+                            || (self.rules.admits(ledger, &author, &key)
+                                && self.is_introduced(&author, ledger, partition))
                     };
                     let is_admitted = ledgers.iter().copied().all(admits);
                     let accepts = replica.app().may_sign(&author, &key);
