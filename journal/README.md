@@ -138,6 +138,7 @@ Each file records one decision or check: the problem, the options with their num
 
 - [Where the time goes](where-the-time-goes.md): each stage of a booking, at full size.
 - [Convoys on separate machines](convoys-on-machines.md): 24 ledgers, with faults and overload.
+- [Full-size runs of 0.6.0](full-size-runs-of-0.6.0.md): 3, 24 and 64 ledgers, power cuts, and why pools were short after an overload.
 - [The reference layout](reference-layout.md): three ledgers on 30 machines, stage by stage.
 - [Separate machines](separate-machines.md): the first runs on more than one.
 - [One machine](one-machine.md): what the work for separate machines cost there.
