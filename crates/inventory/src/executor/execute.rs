@@ -33,6 +33,9 @@ use crate::storage::CHUNK_ITEMS;
 const BLOCK_WORK: u64 = 200;
 /// Entries count for at least their bytes, or ones that do nothing could fill the log without a snapshot.
 const BYTES_PER_WORK: u64 = 64;
+/// An import's pairings count only so much toward a snapshot. They fill neither the log nor memory, and a restart doesn't repeat
+/// them, though a validator that catches up does.
+const PAIRINGS_PART: u64 = 16;
 
 /// A block in the course of its execution.
 struct Run<'a> {
@@ -42,6 +45,8 @@ struct Run<'a> {
     lacks_overlap: bool,
     leaves: Leaves,
     work: u64,
+    /// The part of that which checks imports' proofs.
+    pairing_work: u64,
     bytes: u64,
     /// What its entries have added to [`Side::bytes`].
     growth: u64,
@@ -230,6 +235,7 @@ impl Inventory {
             lacks_overlap,
             leaves,
             work,
+            pairing_work: 0,
             bytes,
             growth: 0,
             pruned,
@@ -298,6 +304,9 @@ impl Inventory {
 
     fn run_entry(&mut self, run: &mut Run, entry: Opened, checks: Checks) -> Result<(), String> {
         spend(&mut run.work, entry.work())?;
+        if let Opened::Import(import) = &entry {
+            run.pairing_work += import.pairing_work();
+        }
         if !self.is_left_to_voters(&entry) {
             self.disputes.believe(&entry);
         }
@@ -472,6 +481,7 @@ impl Inventory {
             mut place,
             mut leaves,
             work,
+            pairing_work,
             bytes,
             pruned,
             mut footprint,
@@ -492,7 +502,8 @@ impl Inventory {
         let Place { ref parts, trades, .. } = place;
         footprint.other += work;
         let extra = if rules.meters_work() { self.scratch.meter.extra() } else { 0 };
-        let mut log_work = BLOCK_WORK + (work + extra).max(bytes / BYTES_PER_WORK);
+        let spared = if rules.discounts_pairings() { pairing_work - pairing_work / PAIRINGS_PART } else { 0 };
+        let mut log_work = BLOCK_WORK + (work + extra - spared).max(bytes / BYTES_PER_WORK);
         for (part, link) in parts.iter().zip(&draft.links) {
             let side = &mut self.sides[part.slot];
             footprint.other += side.mark(&link.parent).map_or(0, |mark| side.state.summary.copied_from(&mark.summary));

@@ -123,11 +123,14 @@ impl Import {
             _ => 1,
         };
         let items: usize = self.transfers.iter().flatten().map(weight).sum();
-        let signatures: usize = self.proof.quorums.iter().map(|quorum| quorum.parts.len().max(1)).sum();
-        let work = PAIRING_WORK * signatures as u64 + ITEM_WORK * items as u64;
+        let work = self.pairing_work() + ITEM_WORK * items as u64;
         // An enclosed set may need a pairing for each card, so such an import has a block to itself.
         let plain = self.proof.quorums.iter().all(|quorum| quorum.enclosed.is_empty());
         if plain { work } else { work.max(BLOCK_WORK_MAX) }
+    }
+
+    pub fn pairing_work(&self) -> u64 {
+        self.proof.quorums.iter().map(|quorum| PAIRING_WORK * quorum.parts.len().max(1) as u64).sum()
     }
 
     /// How many transfers the channel has once it has these.

@@ -522,6 +522,21 @@ fn a_recall_takes_only_the_placed_units_that_it_asks_for() {
 }
 
 #[test]
+fn a_hundred_small_imports_bring_an_opened_partition_no_snapshot() {
+    let mut market = Market::new();
+    market.pair.app.config.snapshot_work = chimera_inventory::SNAPSHOT_WORK_DEFAULT;
+    [AIR, RAIL].into_iter().for_each(|ledger| _ = market.pull(ledger, acme()));
+    let (blocks, snapshots) = (market.pair.blocks.len(), market.pair.snapshots.len());
+    for change in 0..100 {
+        let rules = json!({"shared": true, "min_nights": 2 + change % 2});
+        market.by("air", json!({"op": "set_rules", "pools": ["seat"], "rules": rules}));
+    }
+    assert!(market.pair.blocks.len() >= blocks + 100);
+    crate::retention::wait(&mut market.pair, 60_000);
+    assert_eq!(market.pair.snapshots.len(), snapshots);
+}
+
+#[test]
 fn an_opened_partition_with_much_to_save_takes_one_snapshot_when_it_is_idle() {
     let snapshots_after = |refusals: usize| {
         let mut market = Market::new();
