@@ -42,9 +42,9 @@ pub(crate) struct SharedLog {
 }
 
 impl SharedLog {
-    pub fn begin(data_dir: &Path, zeros_ahead: bool, writes: Writes, worker: Waker) -> Result<SharedLog> {
+    pub fn begin(data_dir: &Path, writes: Writes, worker: Waker) -> Result<SharedLog> {
         let folder = OsDirectory::in_locked(&path_of(data_dir, 0))?;
-        let mut journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(zeros_ahead)))?;
+        let mut journal = Journal::open_in(Arc::new(folder.with_zeros_ahead(true)))?;
         journal.take_job().map(Job::run).transpose()?;
         files::write_file(&mark_of(data_dir, 0), b"", PRIVATE, Existing::Replace)?;
         Ok(SharedLog { journal, writes, worker, waiting: Vec::new(), streak: Default::default() })

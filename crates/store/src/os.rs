@@ -64,7 +64,7 @@ impl OsDirectory {
 
     /// Fills a new log file with zeros a little ahead of its records. A page that was written before needs no entry in the
     /// file system's journal, so it syncs three times as fast. That doubles the bytes until files are recycled, so leave
-    /// it off for a disk that a whole network shares; see `journal/log.md`.
+    /// it off for partitions' logs on a disk that a whole network shares; see `journal/log.md`.
     pub fn with_zeros_ahead(self, zeros_ahead: bool) -> OsDirectory {
         OsDirectory { zeros_ahead, ..self }
     }

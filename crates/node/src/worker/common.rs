@@ -151,9 +151,7 @@ impl<H: Hook> Common<H> {
     fn take_in(&mut self, mut partition: Box<Partition<H>>) -> Result<()> {
         let (id, Worker { launcher, tools, calls, .. }) = (partition.id(), &mut self.worker);
         if tools.journal.is_none() && launcher.validates() {
-            let (folder, zeros_ahead) = (launcher.data.path(), !launcher.timing(id).on_one_host);
-            let writes = launcher.new_writes();
-            tools.journal = Some(SharedLog::begin(folder, zeros_ahead, writes, calls.waker.clone())?);
+            tools.journal = Some(SharedLog::begin(launcher.data.path(), launcher.new_writes(), calls.waker.clone())?);
         }
         self.away.remove(&id);
         // A start brings thousands at once.
