@@ -33,6 +33,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Imports](imports.md): who checks a transfer between partitions.
 - [Filling convoys](filling-convoys.md): why the first engine saved little, and what did.
 - [The common worker](the-common-worker.md): what fills the one thread of all shared partitions.
+- [Long runs](long-runs.md): needless snapshots, and what was measured before it could be deleted.
 - [Lazy gateways](lazy-gateways.md): which blocks a gateway may verify later.
 - [A rare bundle's way](a-rare-bundles-way.md): fewer and cheaper blocks for a booking that pulls.
 - [Failing captains](failing-captains.md): replacing a captain by one election.
