@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub known_dark: Vec<LedgerId>,
     /// The process's [budget](crate::pacemaker::Budget) gives it no steps and no heartbeats for now.
     pub is_paused: bool,
+    /// How many times as long as usual it waits for its captain's [backlog](crate::pacemaker::Backlogs).
+    pub backlog: u32,
     /// At a base chain: until when its leader is busy as its ledger's captain.
     pub convoys_until: Duration,
 }
@@ -58,6 +60,7 @@ impl Context {
             bars_bundles: false,
             known_dark: Vec::new(),
             is_paused: false,
+            backlog: 1,
             convoys_until: Duration::ZERO,
         }
     }

@@ -100,6 +100,9 @@ pub const PEER_LATE_BY: Duration = ms(15);
 pub const STUCK_AFTER: Duration = ms(4_000);
 pub const SLICE: Duration = ms(1_500);
 pub const SLICES_MAX: u32 = 64;
+/// How long a ledger's housekeeping waits in a stalled partition before it calls for an election. It can't wait for ever,
+/// since nobody can have pulled units on their way, and nothing tells the partition that they are wanted.
+pub const HOUSEKEEPING_WAIT: Duration = ms(30_000);
 /// How long after a client's last sign it is still taken to wait.
 pub const CLIENT_WAITS_FOR: Duration = ms(10_000);
 

@@ -23,6 +23,7 @@ impl Facts<'_> {
         match ballot.sets[0].ledger {
             _ if self.cx.defers_blocks => None,
             _ if ballot.is_joint() && matches!(asker, Asker::Leader) && !self.cx.known_dark.is_empty() => None,
+            _ if ballot.is_joint() && self.cx.bars_bundles => app.pressing_due_ms(),
             _ if ballot.is_joint() => app.due_ms(),
             ledger => app.solo_due_ms(ledger).filter(|_| self.affords_empty_blocks(ledger, asker)),
         }

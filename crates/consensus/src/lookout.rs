@@ -19,7 +19,7 @@ use chimera_types::{Application, Disk, Identity, LedgerId, PartitionId};
 use crate::durations::{
     DARK_AFTER, DOUBTED_AFTER, FOLLOWER_FORGOTTEN_AFTER, PULSE, PULSE_SILENCE, SAMPLE_LIFETIME, STUCK_AFTER,
 };
-use crate::pacemaker::Budget;
+use crate::pacemaker::{Backlogs, Budget};
 use crate::peers::lower_median;
 use crate::upkeep::{Need, Upkeep};
 use crate::{Now, Replica};
@@ -108,6 +108,8 @@ struct Watched {
     /// Unless it is dormant: its progress, and since when it has been awake without more.
     awake_at: Option<(u64, Duration)>,
     is_lent: bool,
+    /// Its last report's.
+    progress: Option<u64>,
     /// When it was last on a shift.
     shift_at: Option<Duration>,
     delay: Option<Duration>,
@@ -159,6 +161,7 @@ pub struct Lookout {
     doubts: BTreeMap<PartitionId, BTreeMap<Identity, Doubt>>,
     upkeep: Upkeep,
     budget: Budget,
+    backlogs: Backlogs,
     /// Several replicas wait to leave their views.
     has_stalls: bool,
     /// The lower median of the opened partitions' delays. Most are awake too briefly to measure their own, and would take
@@ -179,6 +182,7 @@ impl Lookout {
         let (id, report) = (replica.sets().partition(), replica.report());
         let was_dormant = self.partitions.get(&id).is_some_and(|watched| watched.dormant_since.is_some());
         let has_woken = was_dormant && !report.is_dormant;
+        let progress = report.progress;
         self.take_report(id, report, now);
         if id.is_opened() {
             replica.set_common_delay(self.common_delay);
@@ -215,7 +219,10 @@ impl Lookout {
             replica.set_gone(watched.validators.iter().copied().filter(is_gone).collect());
         }
         let slices = if watched.is_stuck(now) { self.budget.slices(id) } else { 1 };
-        replica.restrain(slices, self.upkeep.has_backlog(), self.has_stalls);
+        let is_served = watched.progress.replace(progress).is_some_and(|old| old < progress) && watched.is_lent;
+        let note = || self.backlogs.note((replica.anchor_ledger(), id), replica.is_late(), is_served, now);
+        let backlog = id.is_opened().then(note);
+        replica.restrain(slices, self.upkeep.has_backlog(), (self.has_stalls, backlog.unwrap_or(1)));
         for peer in doubted.into_iter().filter(|_| may_compare) {
             let doubts = self.doubts.entry(id).or_default();
             if let Some(Doubt { digest, tries, .. }) = doubts.remove(&peer).filter(|doubt| doubt.digest != FORGOTTEN) {
@@ -301,6 +308,7 @@ impl Lookout {
         self.take_report(id, Report { validators: Some(Vec::new()), ..Report::default() }, now);
         self.upkeep.set_light(id, false);
         self.upkeep.attend(id, Need::Nothing, now);
+        self.backlogs.forget(id);
         self.partitions.remove(&id);
         self.doubts.remove(&id);
     }

@@ -20,6 +20,34 @@ use crate::storage::Activity;
 /// Each gives its partition a place in a queue.
 const DEADLINES_NAMED_MAX: usize = 64;
 
+impl Inventory {
+    /// With `tidies`, it counts the blocks that would only prune, take a snapshot or send idle units home.
+    fn next_block_ms(&self, tidies: bool) -> Option<u64> {
+        let book = &self.book.state;
+        if self.mirror.is_some() {
+            return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
+        }
+        // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
+        let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
+        let now = (self.after_merge || awaits_upgrade || book.summary.next_lapsed.is_some()).then_some(0);
+        let lists = || self.sides.iter().filter_map(|side| side.state.summary.restoring.as_ref());
+        let idle = self.sides.iter().filter_map(|side| side.state.homing_due_ms(tidies)).min();
+        if lists().any(|list| list.awaited.is_some()) {
+            // All else waits for the pages.
+            let deadline = book.first_deadline_ms().filter(|_| lists().count() < self.sides.len());
+            return [now, idle, deadline].into_iter().flatten().min();
+        }
+        let now = now.or(lists().next().map(|_| book.summary.time_ms));
+        let mut summaries = self.sides.iter().map(|side| &side.state.summary);
+        let has_news = summaries.any(|side| side.next_newcomer().is_some() || side.next_to_catch_up().is_some());
+        let passing =
+            (has_news || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
+        let parting = self.sides.iter().filter_map(|side| side.state.summary.parting_due_ms()).min();
+        let tidying = if tidies { [self.pruning_due_ms(), self.snapshot_due_ms()] } else { [None; 2] };
+        [now, passing, idle, parting, book.first_deadline_ms()].into_iter().chain(tidying).flatten().min()
+    }
+}
+
 impl Application for Inventory {
     fn admit(&mut self, entry: &Entry) -> Result<Admission, Rejection> {
         self.screen(entry)
@@ -107,30 +135,15 @@ impl Application for Inventory {
     }
 
     fn due_ms(&self) -> Option<u64> {
-        let book = &self.book.state;
-        if self.mirror.is_some() {
-            return self.after_merge.then_some(0).or(book.summary.mirrored.first_deadline_ms);
-        }
-        // Gateways can follow a chain that 0.1.0 made only from its first snapshot under newer rules.
-        let awaits_upgrade = !book.summary.rules.has_extracts() && book.summary.time_ms > 0;
-        let now = (self.after_merge || awaits_upgrade || book.summary.next_lapsed.is_some()).then_some(0);
-        let lists = || self.sides.iter().filter_map(|side| side.state.summary.restoring.as_ref());
-        let idle = self.sides.iter().filter_map(|side| side.state.idle_units_due_ms()).min();
-        if lists().any(|list| list.awaited.is_some()) {
-            // All else waits for the pages.
-            let deadline = book.first_deadline_ms().filter(|_| lists().count() < self.sides.len());
-            return [now, idle, deadline].into_iter().flatten().min();
-        }
-        let now = now.or(lists().next().map(|_| book.summary.time_ms));
-        let mut summaries = self.sides.iter().map(|side| &side.state.summary);
-        let has_news = summaries.any(|side| side.next_newcomer().is_some() || side.next_to_catch_up().is_some());
-        let passing =
-            (has_news || self.has_orders_to_carry_out() || self.has_owners_to_find()).then_some(book.summary.time_ms);
-        let parting = self.sides.iter().filter_map(|side| side.state.summary.parting_due_ms()).min();
-        [self.pruning_due_ms(), self.snapshot_due_ms(), now, passing, idle, parting, book.first_deadline_ms()]
-            .into_iter()
-            .flatten()
-            .min()
+        self.next_block_ms(true)
+    }
+
+    fn pressing_due_ms(&self) -> Option<u64> {
+        self.next_block_ms(false)
+    }
+
+    fn is_housekeeping(&self, entry: &Entry) -> bool {
+        matches!(self.open_carried(entry), Some(Opened::Import(import)) if import.only_follows_pulls())
     }
 
     fn agreed_rules(&self, draft: &Draft) -> u32 {

@@ -226,6 +226,16 @@ pub trait Application {
     /// The block time at which a joint block is wanted even if it has no entries, since it would change the state.
     fn due_ms(&self) -> Option<u64>;
 
+    /// The same, without the blocks that only tidy up. Whoever needs one of those sends an entry.
+    fn pressing_due_ms(&self) -> Option<u64> {
+        self.due_ms()
+    }
+
+    /// Whether an entry is *housekeeping*: own business that only follows from bundles, and that no operator waits for.
+    fn is_housekeeping(&self, _entry: &Entry) -> bool {
+        false
+    }
+
     /// The number of the rules for a block on these parents, which may be newer than this program. They are the newest of
     /// its parents' and [`crate::Rules::FLOOR`], or in a joint block any newer ones that every ledger has consented to.
     fn agreed_rules(&self, _draft: &Draft) -> u32 {

@@ -68,6 +68,8 @@ pub struct Tape {
     pub snapshot_every: Height,
     /// When a hold expires.
     pub due_ms: Option<u64>,
+    /// When idle units should go home.
+    pub idle_ms: Option<u64>,
     /// Whether every key may follow, and not only the two accounts'.
     pub admits_all: bool,
     /// Until it has executed a [`Command::Admission`], it knows no account.
@@ -106,6 +108,7 @@ impl Default for Tape {
             differs_at: None,
             snapshot_every: 200,
             due_ms: None,
+            idle_ms: None,
             admits_all: false,
             awaits_admission: false,
             lacks_imports: 0,
@@ -162,7 +165,7 @@ impl Application for Tape {
     }
 
     fn execute(&mut self, draft: &Draft, entries: &[Entry]) -> Result<Execution, String> {
-        self.due_ms.take_if(|due_ms| *due_ms <= draft.time_ms);
+        _ = [&mut self.due_ms, &mut self.idle_ms].map(|due| due.take_if(|due_ms| *due_ms <= draft.time_ms));
         let follows = |set: &ValidatorSet| draft.link(set.id.ledger).is_some_and(|l| l.set.epoch + 1 == set.id.epoch);
         let next_set = entries.iter().find_map(|entry| match Command::of(entry) {
             Some(Command::NextSet(set) | Command::Recovery(set)) if follows(&set) => Some(set),
@@ -231,13 +234,19 @@ impl Application for Tape {
     fn decide(&mut self, _: LedgerId, _: &Hash) {}
     fn prune(&mut self, _: &Hash) {}
     fn due_ms(&self) -> Option<u64> {
+        self.due_ms.into_iter().chain(self.idle_ms).min()
+    }
+    fn pressing_due_ms(&self) -> Option<u64> {
         self.due_ms
+    }
+    fn is_housekeeping(&self, entry: &Entry) -> bool {
+        matches!(Command::of(entry), Some(Command::Import(_)))
     }
     fn agreed_rules(&self, _: &Draft) -> u32 {
         self.rules.number()
     }
     fn solo_due_ms(&self, _: LedgerId) -> Option<u64> {
-        self.due_ms
+        self.due_ms()
     }
     fn party_of(&self, key: &Identity) -> Option<Party> {
         [(&ACCOUNT, "account"), (&RIVAL, "rival")]

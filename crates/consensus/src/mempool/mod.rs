@@ -540,14 +540,17 @@ impl Mempool {
         self.tracked.values().find(|item| item.waits_for(ledger, false)).map(|item| item.born_at)
     }
 
-    /// Whether it has an entry that is the ledger's own, or may be. That may be in an undecided block.
-    pub fn has_business_of(&self, ledger: LedgerId) -> bool {
-        self.tracked.values().any(|item| item.admission.is_none_or(|it| it.owner == Some(ledger)))
-    }
-
-    /// The same for one that the ledger needs to bring its items home, or to change its validators.
-    pub fn has_essential(&self, ledger: LedgerId) -> bool {
-        self.tracked.values().filter_map(|item| item.admission).any(|it| it.essential && it.owner == Some(ledger))
+    /// For each entry that can't [wait](Tracked::can_wait) and is the ledger's own, or may be: whether the ledger needs it
+    /// to bring its items home, or to change its validators. It may be in an undecided block.
+    pub fn pressing(
+        &self,
+        (cx, app): (&Context, &dyn Application),
+        ledger: LedgerId,
+        lock: Option<Hash>,
+    ) -> impl Iterator<Item = bool> {
+        let own = self.tracked.values().filter(move |item| item.admission.is_none_or(|it| it.owner == Some(ledger)));
+        let pressing = own.filter(move |item| !item.can_wait(app, lock, cx.now.monotonic));
+        pressing.map(|item| item.admission.is_some_and(|it| it.essential))
     }
 
     /// Whether this replica carries an entry that the application hasn't admitted.

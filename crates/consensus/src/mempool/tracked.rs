@@ -1,14 +1,15 @@
 //! An entry that this replica sees through: its own, or another's about which it has heard a complaint.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
-use chimera_types::{Admission, Entry, Hash, Height, LedgerId, Party, Served, Transit};
+use chimera_types::{Admission, Application, Entry, Hash, Height, LedgerId, Party, Served, Transit};
 
 use super::queue::BLOCK_WORK_AIM;
 use super::throttle::{COSTLY_FROM, price_of};
 use super::{Submitter, cost_of};
 use crate::context::Context;
-use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX};
+use crate::durations::{CARRY_DELAY, CARRY_SPREAD, CARRY_SPREAD_MAX, HOUSEKEEPING_WAIT};
 
 /// The turns are further apart if all validators' copies of an entry would otherwise come faster than this.
 const COPIED_BYTES_PER_MS: usize = 2_000;
@@ -52,6 +53,8 @@ pub(super) struct Tracked {
     /// How much of its author's other work a correct leader may still order first, and how much it just has.
     pub work_ahead: u64,
     pub work_served: u64,
+    /// Only a stalled partition asks.
+    pub is_housekeeping: OnceCell<bool>,
 }
 
 impl Tracked {
@@ -73,6 +76,7 @@ impl Tracked {
             included_in: None,
             work_ahead: 0,
             work_served: 0,
+            is_housekeeping: OnceCell::new(),
         }
     }
 
@@ -100,6 +104,16 @@ impl Tracked {
 
     pub fn waits_for(&self, ledger: LedgerId, joint: bool) -> bool {
         self.included_in.is_none() && self.admission.is_some_and(|a| a.owner.map_or(joint, |owner| owner == ledger))
+    }
+
+    /// Whether it can wait a while longer for a stalled ballot. So can a marker, unless it is for a lost log, or is to
+    /// replace a `lock` above that decided block.
+    pub fn can_wait(&self, app: &dyn Application, lock: Option<Hash>, now: Duration) -> bool {
+        now < self.born_at + HOUSEKEEPING_WAIT
+            && match self.entry {
+                Entry::Marker { nonce, rejoin, .. } => !rejoin && Some(nonce) != lock,
+                _ => *self.is_housekeeping.get_or_init(|| app.is_housekeeping(&self.entry)),
+            }
     }
 
     /// Whether to screen it again now. Each validator words a carried entry in its own way, so only the application can

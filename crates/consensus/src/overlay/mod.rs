@@ -111,10 +111,10 @@ impl Overlay {
     }
 
     /// How late this replica may be sent a current ballot's blocks. In a lent one, the anchor has a deadline in which to
-    /// replace its captain.
+    /// replace its captain, and a busy captain has a backlog.
     pub fn lag(&self, cx: &Context, ballot: &Ballot) -> Duration {
         if cx.members.is_lent(ballot) {
-            return progress_deadline(cx.config.timing.timeout);
+            return progress_deadline(cx.config.timing.timeout) * cx.backlog;
         }
         let placement = cx.members.placement(ballot);
         let is_relayed =

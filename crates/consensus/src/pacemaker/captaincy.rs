@@ -60,7 +60,7 @@ impl Pacemaker {
                 let first = spell.filter(|&(_, last)| now < last + BUSY_FOR).map_or(now, |(first, _)| first);
                 *spell = Some((first, now));
                 // Otherwise most of a lone booking's messages would be heartbeats.
-                if now < first + BUSY_FOR / 2 {
+                if now < first + BUSY_FOR / 2 && !pace.service.is_ending() {
                     return Duration::ZERO;
                 }
             }

@@ -5,6 +5,7 @@
 //! a round's *timeout certificate*, and one of every ledger is a term's. The numbers cite "Changing the leader" in
 //! this crate's `README.md`.
 
+mod backlogs;
 mod budget;
 mod captaincy;
 mod certificates;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use chimera_types::{Ballot, Block, Height, Identity, LedgerId, Quorum};
 
+pub(crate) use self::backlogs::Backlogs;
 pub(crate) use self::budget::{Budget, pause};
 pub use self::captaincy::Conduct;
 use self::certificates::{TermQuorums, is_credible};

@@ -58,13 +58,22 @@ impl Service {
             draft.links.len() > 1 && !draft.is_merge() && unsettled > 2 * cx.config.timing.window;
     }
 
+    fn has_lasted(&self, length: Duration) -> bool {
+        self.spell.is_some_and(|(first, last)| last >= first + length)
+    }
+
+    /// Whether the leader must hand off now, or be voted out. Voters count lone blocks and convoys too.
+    pub fn is_ending(&self) -> bool {
+        self.has_lasted(2 * TENURE - TENURE_MIN)
+    }
+
     /// Why the leader should go although its view works. A correct one hands off long before twice its tenure, and may need
     /// one snapshot for a reason that others can't see.
     pub fn objection(&self) -> Option<TimeoutReason> {
         [
             (self.has_left_unsettled, TimeoutReason::VerdictOmitted),
             (self.needless_requests > 2 * REQUESTS_PER_SNAPSHOT, TimeoutReason::NeedlessSnapshots),
-            (self.spell.is_some_and(|(first, last)| last >= first + 2 * TENURE), TimeoutReason::TenureOver),
+            (self.has_lasted(2 * TENURE), TimeoutReason::TenureOver),
         ]
         .into_iter()
         .find_map(|(holds, reason)| holds.then_some(reason))
@@ -104,12 +113,14 @@ impl Slights {
 }
 
 /// How a leader is doing, by its own measure.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fitness {
     Idle,
     Busy,
     /// Its thread waits for a core, or can't keep up.
     Crowded,
+    /// It is about to be voted out for its tenure, so a worse placed successor will do.
+    Spent,
     /// Its process is about to stop, or it can't hear.
     Unable,
 }
@@ -157,6 +168,10 @@ impl Pacemaker {
         Some(if is_up { Ok(steps) } else { Err(steps) })
     }
 
+    pub fn is_tenure_ending(&self, ledger: LedgerId) -> bool {
+        self.paces[&ledger].service.is_ending()
+    }
+
     /// The steps to the term that a joint leader should hand off to now, if any: that of the best placed successor who
     /// `is_fit`. A busy leader gives way after its tenure, so that nobody decides every rush.
     pub fn handoff(
@@ -173,7 +188,7 @@ impl Pacemaker {
             Fitness::Busy => TENURE,
             // All may be crowded, and each handoff costs a round trip.
             Fitness::Crowded => TENURE.min(TENURE_MIN * (1 << pace.history.early_handoffs)),
-            Fitness::Unable => Duration::ZERO,
+            Fitness::Spent | Fitness::Unable => Duration::ZERO,
         };
         // A sole validator would succeed itself again and again, and leave each term's block undecided.
         if pace.view.1 > 0 || age < tenure.min(TENURE_MIN) || cx.members.validator_count() == 1 {
@@ -185,7 +200,7 @@ impl Pacemaker {
         let mut fit = successors.filter(|(_, next)| *next != cx.me && is_fit(next));
         let eligible = fit.clone().filter(|(steps, next)| *steps <= reach && !self.evictions.bans(next, now));
         let will_do = |&(next, _): &(Option<usize>, u32)| {
-            next < rank(&cx.me) || (age >= tenure && (fitness == Fitness::Unable || next == rank(&cx.me)))
+            next < rank(&cx.me) || (age >= tenure && (fitness >= Fitness::Spent || next == rank(&cx.me)))
         };
         let best = eligible.map(|(steps, next)| (rank(&next), steps)).min().filter(will_do);
         let last_resort = (fitness == Fitness::Unable).then(|| fit.next().map_or(1, |(steps, _)| steps));

@@ -503,12 +503,13 @@ impl Proposer {
         let deaf = lead.planner.is_deaf(lead.margin(cx, detector), now) && now < self.beat_at + HEARTBEAT * 3 / 2;
         let fitness = match () {
             _ if self.leaving || (deaf && !detector.is_slowed()) => Fitness::Unable,
+            _ if pacemaker.is_tenure_ending(ballot.sets[0].ledger) => Fitness::Spent,
             _ if self.idle => Fitness::Idle,
             _ if lateness >= CROWDED_BY[0] => Fitness::Crowded,
             _ => Fitness::Busy,
         };
         let pause = if fitness == Fitness::Unable { 2 * detector.patience(cx) } else { TENURE_MIN };
-        if (fitness == Fitness::Unable || !is_waking) && lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
+        if (fitness >= Fitness::Spent || !is_waking) && lead.handoff.is_none_or(|(_, at)| now >= at + pause) {
             let steps = pacemaker.handoff(cx, ballot.sets[0].ledger, fitness, |next| lead.planner.is_fit(next));
             let since = lead.sounded_at.take().unwrap_or(now).saturating_sub(detector.margin(cx));
             let next = steps.map(|steps| cx.members.placement(ballot).leader(ballot.term.saturating_add(steps), 0));

@@ -167,12 +167,16 @@ impl<A: Application, D: Disk> Replica<A, D> {
         self.chain.committed() + self.storage.download_steps()
     }
 
-    /// Takes its part of the [budget](crate::pacemaker::Budget), whether other replicas wait for a shift, and whether several
-    /// wait to leave their views.
-    pub(crate) fn restrain(&mut self, slices: u32, has_backlog: bool, has_stalls: bool) {
+    /// Takes its part of the [budget](crate::pacemaker::Budget), whether other replicas wait for a shift, whether several
+    /// wait to leave their views, and its captain's [backlog](crate::pacemaker::Backlogs).
+    pub(crate) fn restrain(&mut self, slices: u32, has_backlog: bool, (has_stalls, backlog): (bool, u32)) {
+        self.cx.backlog = if self.cx.dark.is_empty() && !self.is_bulky() { backlog } else { 1 };
         self.shifts.slices = if self.is_awaited() { 1 } else { slices };
         let is_crowded = (has_backlog && self.can_wait()) || (has_stalls && self.cx.config.partition.is_opened());
-        self.detector.set_leniency(self.shifts.slices.max(LENIENCY_IN_BACKLOG * u32::from(is_crowded)));
+        // Its own leaders are the same busy hosts, and each that is thrown out adds to their work.
+        let for_hosts = 2 * (self.cx.backlog - 1) * u32::from(!self.is_lent());
+        let leniency = for_hosts.max(LENIENCY_IN_BACKLOG * u32::from(is_crowded));
+        self.detector.set_leniency(self.shifts.slices.max(leniency));
         if self.cx.is_paused && self.paused_until().is_none() {
             self.look_again();
         }

@@ -28,6 +28,11 @@ impl Side {
     /// When a block should come for the sake of idle units. While the channel is slow, the block that brings its
     /// acknowledgement will do.
     pub fn idle_units_due_ms(&self) -> Option<u64> {
+        self.homing_due_ms(true)
+    }
+
+    /// Without `with_pulled`, only for units that no pull would ask for, since their pool owes them or their side has left.
+    pub fn homing_due_ms(&self, with_pulled: bool) -> Option<u64> {
         // The partner that a list awaits may never come back.
         let leaves_list = self.summary.has_left && self.summary.rules.leavers_await_no_list();
         let awaits_list = self.summary.restoring.as_ref().is_some_and(|list| list.awaited.is_some() || !leaves_list);
@@ -35,7 +40,7 @@ impl Side {
         let (time_ms, look) = (self.pools.time_ms, self.summary.pulled.next_look().map(|(due_ms, _)| due_ms));
         let leaving =
             self.summary.next_to_leave.map(|_| time_ms).or(self.summary.returns.due_ms(time_ms, self.is_solo));
-        leaving.into_iter().chain(look).min().filter(|_| can_leave())
+        leaving.into_iter().chain(look.filter(|_| with_pulled || self.summary.has_left)).min().filter(|_| can_leave())
     }
 
     /// At the end of every block, whose effects begin at `start` in the journal: plans or drops the looks at the pools

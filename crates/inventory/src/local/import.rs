@@ -142,6 +142,17 @@ impl Import {
         self.transfers.is_empty()
     }
 
+    /// Whether it has at most pulled units, each of which comes with a claim, and the policies that go ahead of them.
+    pub fn only_follows_pulls(&self) -> bool {
+        let unclaimed = |item: &Item| match item {
+            Item::Units(lot) => Some(lot.units.len() as i64),
+            Item::Claim(..) => Some(-1),
+            Item::Policy(..) => Some(0),
+            _ => None,
+        };
+        self.transfers.iter().flatten().map(unclaimed).sum::<Option<i64>>() == Some(0)
+    }
+
     pub fn brings_units(&self) -> bool {
         self.transfers.iter().flatten().any(|item| matches!(item, Item::Units(_)))
     }

@@ -63,6 +63,27 @@ fn pulled_units_go_home_after_an_expiry_or_a_cancellation_and_placed_ones_stay()
 }
 
 #[test]
+fn what_follows_from_a_pull_is_housekeeping_and_what_an_operator_sends_is_not() {
+    let mut world = world();
+    let judge = |world: &mut World| {
+        let imports = world.imports(HOTEL, "hotel", "hotel+rail");
+        Vec::from_iter(imports.iter().map(|import| world.main().app.is_housekeeping(import)))
+    };
+    let rule = json!({"op": "close", "key": "c", "ledger": "hotel", "pools": ["room"], "units": [0]});
+    for (key, write) in [("p", move_rooms("in", 1, "hotel", "hotel+rail")), ("q", rule)] {
+        let base = world.chain("hotel");
+        base.commit(vec![batch(base, &[pull(key, "hotel+rail", base.time_ms, any_rooms(1))])]);
+        assert_eq!(judge(&mut world), [true]);
+        world.order(write);
+        assert_eq!(judge(&mut world), [false]);
+        world.carry();
+    }
+    assert!(world.main().app.due_ms().is_some() && world.main().app.pressing_due_ms().is_none());
+    book(&mut world, with(trip("held", 1), "hold_ms", 60_000));
+    assert!(world.main().app.pressing_due_ms() > world.main().app.due_ms());
+}
+
+#[test]
 fn a_unit_that_is_used_again_waits_anew_and_holds_no_other_up() {
     let mut world = world();
     assert_eq!(pull_all(&mut world, "p"), None);

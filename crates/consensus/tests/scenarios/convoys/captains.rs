@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use chimera_consensus::Message;
 use chimera_consensus::convoy::Signal;
+use chimera_consensus::{Message, Note, TimeoutReason};
 use chimera_types::PartitionId;
 
 use super::sea::*;
@@ -92,6 +92,20 @@ fn a_busy_captain_hands_off_after_its_tenure() {
         sea.run(250);
     }
     assert!(sea.leader(id).0 != captain && sea.timed_out().is_empty() && sea.longest(since, all) < 1_000);
+}
+
+#[test]
+fn a_captain_of_lone_convoys_hands_off_before_it_is_voted_out() {
+    let mut sea = Sea::new(Some(BEAT));
+    let (id, since) = (partition(&[0, 1]), sea.now);
+    let (captain, _) = sea.leader(id);
+    for nonce in 0..32 {
+        sea.submit(id, Command::Bundle(nonce));
+        sea.run(4_000);
+    }
+    let is_vote = |(.., note): &&(_, _, Note)| matches!(note, Note::TimedOut(why) if *why != TimeoutReason::Handoff);
+    assert_eq!(sea.notes.iter().find(is_vote).map(|it| format!("{it:?}")), None);
+    assert!(sea.leader(id).0 != captain && sea.longest(since, all) < 1_000);
 }
 
 #[test]

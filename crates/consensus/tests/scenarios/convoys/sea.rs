@@ -287,9 +287,15 @@ impl Sea {
     }
 
     fn inject(&mut self, from: usize, to: usize, packet: Packet) {
-        self.posted += 1;
-        let jitter = Duration::from_millis(self.jitter_ms * u64::from(Hash::of("jitter", &self.posted).0[0]) / 255);
+        let jitter =
+            Duration::from_millis(self.jitter_ms * u64::from(Hash::of("jitter", &(self.posted + 1)).0[0]) / 255);
         let delay = if from == to { Duration::ZERO } else { Sea::delay(self.key_of(from), self.key_of(to)) + jitter };
+        self.inject_late(from, to, packet, delay);
+    }
+
+    /// It passes no meddler.
+    pub fn inject_late(&mut self, from: usize, to: usize, packet: Packet, delay: Duration) {
+        self.posted += 1;
         self.wire.insert((self.now + delay, self.posted), (from, to, packet));
     }
 
