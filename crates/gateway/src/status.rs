@@ -303,7 +303,8 @@ pub struct LedgerStatus {
 /// What a ledger's validators say of their records.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Testimony {
-    /// Whether a quorum has all of the ledger's handovers, in every partition.
+    /// Whether a quorum has all of the ledger's handovers, in every partition. At a node with over 32 opened
+    /// partitions, only a `thorough` status can tell.
     pub has_handovers: bool,
     /// The names of those who haven't said so.
     pub lacking_handovers: Vec<String>,
@@ -328,10 +329,11 @@ pub struct ValidatorStatus {
     pub name: String,
     pub region: String,
     pub weight: u32,
-    /// Whether its votes would arrive, in every partition of the ledger that this node runs.
+    /// Whether its votes would arrive, in every partition of the ledger in which this node has asked.
     pub reachable: bool,
     pub absence: Option<Absence>,
     /// Whether this node sees all partitions of each ledger here that has it, and all would keep a reachable quorum without it.
+    /// At a node with over 32 opened partitions, only a `thorough` status can tell.
     pub safe_to_stop: bool,
 }
 

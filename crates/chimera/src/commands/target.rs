@@ -21,6 +21,8 @@ use crate::tables::{ledger_named, partition_named};
 
 /// A gateway that has no quorum's word after this long is left for the next.
 pub const QUORUM_WAIT_MS: u64 = 3_000;
+const STATUS: &str = "/v1/status";
+const THOROUGH_STATUS: &str = "/v1/status?thorough=true";
 const URL_VARIABLE: &str = "CHIMERA_URL";
 const PATIENCE_S_DEFAULT: u64 = 30;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -281,10 +283,19 @@ impl Connection {
 
     /// The status from whichever gateway sees the most of the network, since one may be cut off.
     pub async fn status(&self) -> Result<Status> {
+        self.best_status(THOROUGH_STATUS).await
+    }
+
+    /// The same for those who only look, or need to know nothing of validators.
+    pub async fn glance(&self) -> Result<Status> {
+        self.best_status(STATUS).await
+    }
+
+    async fn best_status(&self, path: &'static str) -> Result<Status> {
         let mut asked = tokio::task::JoinSet::new();
         for url in self.urls() {
             let probe = self.probe(url)?;
-            asked.spawn(async move { status_of(&probe).await });
+            asked.spawn(async move { status_of(&probe, path).await });
         }
         let sight = |status: &Status| {
             let epochs: u64 = status.ledgers.iter().map(|ledger| u64::from(ledger.epoch)).sum();
@@ -300,17 +311,17 @@ impl Connection {
     pub async fn fuller_status(&self, ledger: LedgerId, status: &Status) -> Option<Status> {
         let is_whole = |status: &Status| status.sees_all_of(&self.network, ledger);
         let operator = self.operators.get(&self.network.ledger(ledger).name).filter(|_| !is_whole(status))?;
-        status_of(operator).await.ok().filter(|own| own.ready && is_whole(own))
+        status_of(operator, THOROUGH_STATUS).await.ok().filter(|own| own.ready && is_whole(own))
     }
 
-    /// Like [`Connection::status`], for those who take a missing partition for one that the gateway doesn't follow.
+    /// Like [`Connection::glance`], for those who take a missing partition for one that the gateway doesn't follow.
     pub async fn status_with(&self, is_needed: impl Fn(&str) -> bool) -> Result<Status> {
-        self.await_reports(is_needed, || self.status()).await
+        self.await_reports(is_needed, || self.glance()).await
     }
 
     /// The same from the gateway that a client is using.
     pub async fn status_at(&self, client: &Client, is_needed: impl Fn(&str) -> bool) -> Result<Status> {
-        let ask = || async { Ok(patiently(self.patience(), || client.get("/v1/status")).await?) };
+        let ask = || async { Ok(patiently(self.patience(), || client.get(STATUS)).await?) };
         self.await_reports(is_needed, ask).await
     }
 
@@ -384,8 +395,8 @@ impl Connection {
     }
 }
 
-async fn status_of(probe: &Client) -> Result<Status> {
-    Ok(tokio::time::timeout(STATUS_WAIT_MAX, probe.get("/v1/status")).await.context("no answer for /v1/status")??)
+async fn status_of(probe: &Client, path: &str) -> Result<Status> {
+    Ok(tokio::time::timeout(STATUS_WAIT_MAX, probe.get(path)).await.context("no answer for /v1/status")??)
 }
 
 /// The idempotency key of a write.

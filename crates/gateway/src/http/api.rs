@@ -38,6 +38,7 @@ pub struct Api {
 pub struct Surveys {
     pub readiness: Coalesced<Result<(), String>>,
     pub metrics: Coalesced<Result<Bytes, std::fmt::Error>>,
-    pub status: Coalesced<Bytes>,
+    /// The usual one, and the thorough one.
+    pub status: [Coalesced<Bytes>; 2],
     pub horizon: Coalesced<Horizon>,
 }

@@ -166,16 +166,31 @@ async fn operate_many(
     Ok((headers, stream::open(api, caller, body, share_proofs, length.is_none())))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct StatusOptions {
+    /// Asks the validators of every partition, and not of a few dozen. With thousands, that can delay bookings.
+    #[serde(default)]
+    thorough: bool,
+}
+
 /// The partitions and ledgers, as this node sees them.
-#[utoipa::path(get, path = "/v1/status", security(("bearer" = [])), responses(
+#[utoipa::path(get, path = "/v1/status", params(StatusOptions), security(("bearer" = [])), responses(
     (status = 200, description = "The status", body = Status),
+    (status = 400, description = "`invalid`", body = Outcome),
     (status = 401, description = "`unauthorized`", body = Outcome),
 ))]
-async fn get_status(State(api): State<Arc<Api>>, _: Caller) -> impl IntoResponse {
-    let gather = async |api: Arc<Api>| {
-        serde_json::to_vec(&status::gather(&api.router).await).expect("a status has a JSON form").into()
+async fn get_status(
+    State(api): State<Arc<Api>>,
+    _: Caller,
+    options: Result<Query<StatusOptions>, QueryRejection>,
+) -> Result<impl IntoResponse, Failure> {
+    let thorough = options?.thorough;
+    let gather = async |api: Arc<Api>, thorough| {
+        serde_json::to_vec(&status::gather(&api.router, thorough).await).expect("a status has a JSON form").into()
     };
-    ([(header::CONTENT_TYPE, JSON)], api.surveys.status.get(|| gather(api.clone())).await)
+    let status = api.surveys.status[usize::from(thorough)].get(|| gather(api.clone(), thorough)).await;
+    Ok(([(header::CONTENT_TYPE, JSON)], status))
 }
 
 #[derive(Serialize, ToSchema)]

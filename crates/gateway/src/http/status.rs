@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chimera_types::{Identity, LedgerId, Network, PartitionId, Validator, ValidatorSet};
@@ -16,6 +17,8 @@ use crate::troubles;
 
 const REPORT_WAIT_MAX: Duration = Duration::from_secs(3);
 const PENDING_WARNING_MS: u64 = 5_000;
+/// A status calls the roll in so many opened partitions, and in as many more as it takes to hear of every ledger.
+const OPENED_ROLLS: usize = 32;
 
 type Reports = BTreeMap<PartitionId, Report>;
 
@@ -43,8 +46,24 @@ pub(super) async fn reports(
     reports
 }
 
-pub async fn gather(router: &Router) -> Status {
-    gather_calling(router, |_| true).await
+/// Unless it is `thorough`, it costs the validators the same however many partitions they have opened.
+pub async fn gather(router: &Router, thorough: bool) -> Status {
+    let mut opened = Vec::from_iter(router.running().into_iter().filter(|id| id.is_opened() && !thorough));
+    // Absences don't count where a side has yet to begin, and are likeliest where a ledger is solo.
+    opened.sort_by_cached_key(|&id| (router.route(id).half_open.load(Relaxed), !router.route(id).solo.load(Relaxed)));
+    let spared = spared(opened);
+    gather_calling(router, |id| !spared.contains(&id)).await
+}
+
+/// All of these but the first few, and the first with each ledger.
+fn spared(opened: Vec<PartitionId>) -> BTreeSet<PartitionId> {
+    let mut called = BTreeSet::new();
+    let is_spared = |(place, id): &(usize, PartitionId)| {
+        let known = called.len();
+        called.extend(id.members().iter().flat_map(|members| members.iter().copied()));
+        *place >= OPENED_ROLLS && called.len() == known
+    };
+    opened.into_iter().enumerate().filter(is_spared).map(|(_, id)| id).collect()
 }
 
 /// It knows who is reachable only from the partitions in which it `calls_roll`.
@@ -64,6 +83,7 @@ pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) ->
     let unreported: Vec<String> = silent.map(|&id| network.partition_name(id).into()).collect();
     let caught_up = !running.is_empty() && router.awaited_among(&running).is_empty() && unreported.is_empty();
     let connected = router.connected();
+    let is_whole = unreported.is_empty() && running.iter().all(|&id| calls_roll(id));
     let mut status = Status {
         role: router.shared().role(),
         validator: own_seat(router, &network),
@@ -73,7 +93,7 @@ pub async fn gather_calling(router: &Router, calls_roll: impl Fn(PartitionId) ->
         peers_without_udp: connected.without_udp(),
         ready: caught_up && !troubles.iter().any(|trouble| trouble.kind.disables()),
         partitions: reports.iter().map(|(&id, report)| picture.partition(id, report, router)).collect(),
-        ledgers: picture.latest.values().map(|set| picture.ledger(set, unreported.is_empty())).collect(),
+        ledgers: picture.latest.values().map(|set| picture.ledger(set, is_whole)).collect(),
         unreported,
         moves: picture.moves(),
         handovers: picture.handovers(),
@@ -199,14 +219,14 @@ impl<'a> Picture<'a> {
         }
     }
 
-    fn ledger(&self, set: &Arc<ValidatorSet>, has_all_reports: bool) -> LedgerStatus {
+    fn ledger(&self, set: &Arc<ValidatorSet>, has_all_rolls: bool) -> LedgerStatus {
         let validator = |validator: &Validator| ValidatorStatus {
             name: validator.card.name.clone(),
             region: validator.card.region.clone(),
             weight: validator.weight,
             reachable: self.reaches(set, validator) == Some(true),
             absence: self.reachable.get(&(set.id.ledger, validator.card.identity)).copied().flatten(),
-            safe_to_stop: has_all_reports && !self.needed.contains(&validator.card.identity),
+            safe_to_stop: has_all_rolls && !self.needed.contains(&validator.card.identity),
         };
         let missing = set.validators.iter().filter(|v| self.reaches(set, v) == Some(false));
         let last_partitions = self.reports.values().filter_map(|report| report.last_partitions.get(&set.id.ledger));
@@ -391,4 +411,20 @@ fn warnings(status: &Status) -> Vec<String> {
     };
     warnings.extend(few(apart.into_iter().map(words), "pairs"));
     warnings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_roll_is_called_in_few_opened_partitions_and_yet_in_one_of_every_ledger() {
+        let pairs = (1..64).flat_map(|one| (one + 1..64).map(move |other| [0, one, other]));
+        let opened = Vec::from_iter(pairs.filter_map(|members| PartitionId::opened(&members, 0)));
+        let left_out = spared(opened.clone());
+        let called = Vec::from_iter(opened.iter().filter(|id| !left_out.contains(id)).filter_map(|id| id.members()));
+        assert!(called.len() < OPENED_ROLLS + 64 && opened.len() > 1_900);
+        assert!((0..64).all(|ledger| called.iter().any(|members| members.contains(&ledger))));
+        assert!(spared(opened[..OPENED_ROLLS].into()).is_empty());
+    }
 }

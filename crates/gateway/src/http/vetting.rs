@@ -204,7 +204,7 @@ async fn attempt(
     able: &mut BTreeSet<Identity>,
 ) -> Result<Epoch, OpError> {
     let (ledger, examiner) = (recalled.set.id.ledger, examiner(router, recalled, &[]));
-    let (mut status, network) = (gather(router).await, router.shared().network());
+    let (mut status, network) = (gather(router, true).await, router.shared().network());
     let refusal = |objection: &str| OpError::invalid("validators", succession::refusal(&network, ledger, objection));
     if let Some(unseen) = status.unseen_partitions(&network, ledger).first() {
         let is_running = network.combination_named(unseen).is_some_and(|unseen| router.running().contains(&unseen));

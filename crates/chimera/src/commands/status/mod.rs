@@ -49,7 +49,8 @@ pub async fn run(Args { stop, retired, ledger, proposal, all, target }: Args) ->
     let read = |file: &PathBuf| Ok(Addition::clone(&files::read_json::<Proposal>(file)?.addition));
     let proposals = proposal.iter().map(read).collect::<Result<Vec<_>>>()?;
     let connection = target.connect_within(std::time::Duration::ZERO).await?;
-    let status = connection.status().await?;
+    let status =
+        if stop.is_some() || retired.is_some() { connection.status().await } else { connection.glance().await }?;
     let (ids, names): (Vec<_>, Vec<_>) = ledger.iter().map(|name| connection.ledger(name)).collect::<Result<_>>()?;
     let only = (!names.is_empty()).then(|| names.join(" and "));
     let scope = match only {
