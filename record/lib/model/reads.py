@@ -155,7 +155,9 @@ class Reads(State):
             self.counts(line, seen["pool"], seen)
             rules = seen.get("rules", {"shared": True} if seen.get("shared") else {})
             when = (line["out"]["height"], NEVER), line["t1"]
-            is_over = rules.get("sell_until_ms", NEVER) < line["t0"] * 1000 + line["clock_ms"]
+            # A node that knows its clock to be far ahead needn't end a sale by it.
+            offset_ms = line["clock_ms"] if line["clock_ms"] <= 5000 else 0
+            is_over = rules.get("sell_until_ms", NEVER) < line["t0"] * 1000 + offset_ms
             self.expect(
                 "a search shows the rules, and offers only what can be sold",
                 rules in self.possible(line["op"]["ledger"], "rules", seen["pool"], when)
