@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use chimera_types::{Ballot, Identity, LedgerId};
 
+use super::tenure::rank_of;
 use super::timeouts::{self, Address, Exit, PROBED_TOGETHER, SKIPS_MAX, Timeouts};
 use super::{Pace, Pacemaker, SHORT_VIEW_DEADLINES, STRIKES_MAX, STRIKES_PER_FAILURE, Situation};
 use crate::context::Context;
@@ -221,7 +222,7 @@ impl Pacemaker {
         let was_voting = self.paces[&ledger].is_voting();
         for exit in [Exit::Term, Exit::Round] {
             match exits.contains(&exit) {
-                true => self.vote(cx, outbox, detector, &address, (exit, &exits), failure),
+                true => self.vote(cx, outbox, detector, &address, (exit, &exits), (failure, reason)),
                 false => *self.pace(ledger).timeouts(exit) = Timeouts::default(),
             }
         }
@@ -292,7 +293,7 @@ impl Pacemaker {
         detector: &mut FailureDetector,
         address: &Address,
         (exit, exits): (Exit, &[Exit]),
-        failure: Option<TimeoutReason>,
+        (failure, reason): (Option<TimeoutReason>, Option<TimeoutReason>),
     ) {
         let handoff = self.live_handoff(cx, detector, address.ledger).filter(|_| failure.is_none());
         let (&Address { ledger, view, .. }, pace) = (address, self.pace(address.ledger));
@@ -305,6 +306,12 @@ impl Pacemaker {
             Ok(steps) if pace.is_starved || pace.objection_to_captain(cx.now.monotonic).is_some() => {
                 let leader = |steps| exit.leader(cx, ledger, view, steps);
                 (steps..=SKIPS_MAX).find(|&steps| leader(steps) != leader(0)).unwrap_or(steps)
+            }
+            // Nobody has failed, and a worse placed leader would hand off again amid the flood.
+            Ok(steps) if reason == Some(TimeoutReason::TooBusyForConvoys) => {
+                let leader = |steps| exit.leader(cx, ledger, view, steps);
+                let live = (steps..=SKIPS_MAX).filter(|&steps| !detector.is_suspected(cx, &leader(steps)));
+                live.min_by_key(|&steps| rank_of(cx, &leader(steps))).unwrap_or(steps)
             }
             Ok(steps) => steps,
             Err(steps) => {

@@ -126,7 +126,7 @@ pub(crate) enum Fitness {
 }
 
 /// Lower is better placed. Without round trips all are alike.
-fn rank_of(cx: &Context, member: &Identity) -> Option<usize> {
+pub(super) fn rank_of(cx: &Context, member: &Identity) -> Option<usize> {
     cx.members.everyone().region_of(member).filter(|_| !cx.config.network.genesis().round_trips_ms.is_empty())
 }
 

@@ -32,3 +32,20 @@ fn a_flood_gets_a_leader_of_its_own_which_lends_again_although_its_work_never_pa
     assert!(sea.longest(since, |id| id != busy) <= PROMPT_MS, "{}", sea.longest(since, |id| id != busy));
     assert!(sea.longest(since, all) < 600, "{}", sea.longest(since, all));
 }
+
+#[test]
+fn every_flood_gets_a_leader_in_the_best_region() {
+    let (mut sea, busy, mut nonces) = (Sea::new(Some(BEAT)), partition(&[0, 1]), 0..);
+    let regions = [(); 4].map(|()| {
+        for nonce in nonces.by_ref().take(100) {
+            sea.submit(busy, Command::Rivals(nonce, 4_000));
+            sea.run(20);
+        }
+        assert!(!sea.replica(GATEWAY, busy).is_lent());
+        let region = sea.replica(GATEWAY, busy).status().ledgers.remove(0).leader.region.clone();
+        sea.run(5_000);
+        assert!(sea.replica(GATEWAY, busy).is_lent());
+        region
+    });
+    assert!(regions.iter().all(|region| *region == regions[0]), "{regions:?}");
+}
