@@ -8,7 +8,7 @@ One machine can't answer these. It holds twelve ledgers at most, and a killed pr
 2. Does every certified booking survive power cuts under load: of validators' machines, of a gateway's, and of all at once?
 3. Is `tessera` slower or dearer than under 0.5.0 at 25,000 a second, and does it carry 100,000?
 4. What do 64 ledgers and 400 validators carry promptly, and what fills first?
-5. On the release's last build, what rate do 24 ledgers keep up for five minutes, and where does the time go? What do four faults cost at two thirds of that, and an overload of twice as much?
+5. On the release's last build, what rate do 24 ledgers keep up for five minutes, and where does the time go? What do four faults cost at two thirds of that, and an overload of twice as much? Do the answers to 2 and 3 hold after the last fixes?
 
 The smallest cluster that answers them is the reference layout: 30 machines of eight cores. The power cuts need one small machine more, for a client that keeps its record. One set of machines serves the first four questions, for about an hour, and another the last, for half an hour.
 
@@ -53,9 +53,12 @@ These are rates a second over all processes in the first run, whose overload las
 The captain's worker fills, and so entries are passed on to it again. Then hundreds of partitions elect leaders of their own, and pay for each block as before convoys. That keeps every host's worker full: it ran for 55% of the time and waited for a core for 41%.
 So the new terms fail too, and **a load that convoys carry with ease keeps the collapse going**. The worker's profile is flat, with 22% in the kernel and no function over 4%, so only fewer elections can help.
 
+The third run was repeated on a new network with the waits of 1c0359c4, without link-time optimization. Calls for other leaders fell from 1,100 to 1,600 a second to 700 to 1,050, and the stall began to lift about 60 s after the overload.
+But the steady load still committed only 122 of 300 a second. 529 pools were short at 61 s, and again all were whole a minute after the last load.
+
 ## Power cuts
 
-This check was made by a model that wrote none of the code. It used the network of those overloads, with about 1,100 partitions. A power cut drops what wasn't synced, and each machine came back after 4 or 5 s.
+This check was made by a model that wrote none of the code. It used the network of those overloads, on which most of the 1,100 combinations had been booked. A power cut drops what wasn't synced, and each machine came back after 4 or 5 s.
 A machine that kept its power ran two loads through all five gateways: `combinations` at 100 a second for 170 s, with a patience of 60 s, and `chimera faults --wide --rate 20`.
 
 | Second | Lost power | The bundles' p99 in every other second of the next twenty, ms | Unanswered |
@@ -74,6 +77,100 @@ At its first check it had 37: as after the overload, 38 pools were short 61 s af
 |---|---|
 | P1, P2, P3, P4 | Both histories, and the reading back of every booking and pool |
 | Bookings, Order, Certificates, Holds, Cancels, Pulls, Searches | Both histories. The clients verified every certificate. |
-| Keys, Errors, Refusals, Moves, Feeds, Statements, Accounts, Closures and rules | The history of `chimera faults`, which works in the listed partitions only. The other has some refusals and repeated keys. |
+| Keys, Errors, Refusals, Moves, Feeds, Statements, Accounts, Closures and rules | The history of `chimera faults`, which works on the base chains only. The other has some refusals and repeated keys. |
 | Restarts | Only that no answer of a restarted gateway was stale. Validators weren't read directly, and no disk was lost. |
 | P5 to P8, Overlap, Changes of suppliers, Counts, Retired pools, Authority | Not judged |
+
+## `tessera`, in turn with 0.5.0
+
+Each line had a new network, a warming load of 8 s, and a pause of about 20 s before each measured load. Every history passed, but one of 0.5.0's thirty was deleted before its check had ended.
+
+| Build | 25,000 a second for 20 s | Cores | 100,000 for 15 s | Turned away, of 1.5 million | Cores |
+|---|--:|--:|--:|--:|--:|
+| 7ff1fc9e | 302 / 1,052 | 53 | 379 / none | 110,169 | 77 |
+| 0.5.0 | 248 / 360 | 62 | 337 / none | 21,404 | 81 |
+| 7ff1fc9e | 279 / 489 | 54 | 396 / none | 105,834 | 76 |
+| 0.5.0 | 258 / 355 | 63 | 474 / none | 111,653 | 78 |
+| 7ff1fc9e | 294 / 519 | 54 | 376 / none | 80,085 | 77 |
+| 0.5.0 | 246 / 329 | 62 | 376 / 934 | 0 | 82 |
+
+**That build was 14% cheaper, and slower.** After ten calm seconds a busy partition returns to the convoys, and each load's start elects a leader of its own again. That took the next term, and two terms in six are led from outside the best region.
+So all three runs at 25,000 were led from us-west for their first ten seconds, and then changed leaders under load. 9f12dd4f has that election choose the best region.
+
+A fourth pair ran for longer. At 100,000 for 35 s, with no histories, 7ff1fc9e turned away 608,478 and 0.5.0 395,190, all at one gateway whose host took 46% of it. At 25,000 for 45 s, 0.5.0 had 255 / 688, and the other run is void, since three generators hadn't stocked in time.
+
+One validator of 0.5.0, of 580 that were started, died of SIGSEGV in its first second, and left no core. 2,444 starts of 7ff1fc9e with cores switched on didn't repeat it, so the cause is unknown.
+
+## 64 ledgers
+
+64x400 ran on the same 30 machines, with 16 validators on each, after a minute of warming at 30 and 80 a second. The histories of the first three rows passed, with no wait for pulled units. The last recorded none.
+
+| Bundles a second | For, s | Turned away | Popular | Rare | First-used | Cores |
+|--:|--:|--:|--:|--:|--:|--:|
+| 100 | 35 | 0 | 295 / 657 | 517 / 728 | 508 / 1,064 | 40 |
+| 150 | 25 | 0 | 290 / 770 | 519 / 1,120 | 546 / 1,427 | 59 |
+| 250 | 25 | 0 | 419 / 845 | 687 / 1,085 | 692 / 1,696 | 70 |
+| 400 | 20 | 0 | 430 / 998 | 717 / 1,289 | 696 / 1,505 | 79 |
+
+They ran in the order 150, 250, 100 and 400, and a rate that is higher than any before opens new partitions. 0.5.0 couldn't carry 100 a second here. But **no rate met the target's p99 of 400 and 600 ms**, let alone at 5,000 a second, and none was run for five minutes.
+At 400 the medians rose from second to second, so that rate probably wouldn't last.
+
+More machines weren't added. The largest captain's worker ran for 56% of the time and waited for a core for 19%, so a machine of its own could gain a third at most.
+
+### In full: 64x400 at 400 a second
+
+| Bookings | Offered a second | Committed | Missed | p50, ms | p99 | Round trips alone |
+| --- | --: | --: | --: | --: | --: | --: |
+| All | 400 | 395 | 0 | 456 | 1,205 | 211 / 266 |
+| `first-used` | 66 | 66 | 0 | 696 | 1,505 | 360 / 414 |
+| `popular` | 321 | 317 | 0 | 430 | 998 | 211 / 266 |
+| `rare` | 13 | 13 | 0 | 717 | 1,289 | 360 / 414 |
+
+| Stage, ms | Count | Mean | p50 | p90 | p99 | Machines' p50: half, 90%, last |
+| --- | --: | --: | --: | --: | --: | --: |
+| Admitted at the gateway | 6,414 | 1.7 | 0.25 | 3.5 | 28 | 0.23, 0.76, 0.76 (m27) |
+| Or admitted and pulled | 1,586 | 182 | 172 | 280 | 499 | 174, 244, 244 (m29) |
+| Batch sent | 8,000 | 0.027 | 0.13 | 0.23 | 0.25 | 0.13, 0.13, 0.13 (m27) |
+| Back in a block | 8,000 | 458 | 439 | 634 | 1,073 | 435, 474, 474 (m29) |
+| - the leader's queue | 19,611 | 56 | 47 | 113 | 254 | 34, 52, 52 (m1) |
+| - block built and sent | 13,959 | 4.9 | 3.5 | 11 | 26 | 0.84, 5, 5 (m1) |
+| - taken up by a validator | 492,556 | 112 | 88 | 165 | 447 | 81, 152, 208 (m12) |
+| - executed, and 1b signed | 492,556 | 11 | 4.9 | 21 | 90 | 5.2, 10, 24 (m12) |
+| - taken up by a gateway, since it was begun | 19,183 | 66 | 48 | 185 | 227 | 50, 185, 185 (m29) |
+| - checked there | 19,183 | 1.5 | 0.23 | 0.41 | 1.6 | 0.21, 0.3, 0.3 (m27) |
+| Decided and verified at the gateway | 8,000 | 7 | 0.13 | 0.24 | 172 | 0.13, 0.13, 0.13 (m27) |
+| - 1b synced | 502,539 | 9.2 | 3 | 17 | 108 | 2.6, 13, 53 (m12) |
+| - polka, and 2a signed | 495,924 | 119 | 112 | 166 | 293 | 125, 150, 154 (m1) |
+| - 2a synced | 495,129 | 8 | 2.4 | 17 | 85 | 2.1, 12, 43 (m12) |
+| Answered | 8,000 | 0.33 | 0.16 | 0.89 | 3.5 | 0.16, 0.21, 0.21 (m27) |
+| The client: sending, retries and verifying |  | 5.8 |  |  |  |  |
+
+| Machines | Validators' mean | Half, 90%, most | Gateways' mean | Half, 90%, most |
+| --- | --: | --: | --: | --: |
+| Computing, % | 27 | 27, 31, 33 (m20) | 19 | 19, 21, 21 (m27) |
+| In the kernel, % | 9 | 8.8, 12, 12 (m13) | 4.5 | 4.6, 6.4, 6.4 (m27) |
+| Other programs, mostly the tunnel, % | 15 | 16, 19, 20 (m21) | 8.2 | 8.2, 8.8, 8.8 (m29) |
+| Waiting for the disk, % | 5.5 | 5.4, 6.5, 6.9 (m6) | 2.3 | 2.2, 3.3, 3.3 (m27) |
+| Idle, % | 31 | 33, 45, 53 (m7) | 57 | 58, 68, 68 (m28) |
+| Taken by the host, % | 13 | 6.1, 38, 51 (m12) | 8.8 | 8.1, 22, 22 (m27) |
+| Threads waiting for a core | 5.4 | 3.9, 11, 22 (m12) | 0.92 | 0.69, 2, 2 (m27) |
+| The busiest thread, % of a core | 33 | 32, 41, 56 (m1) | 40 | 39, 44, 44 (m27) |
+| Sent, Mbit/s | 61 | 55, 86, 128 (m1) | 11 | 10, 11, 11 (m26) |
+| Sent, packets a ms | 20 | 19, 23, 29 (m1) | 7.5 | 7.5, 7.8, 7.8 (m25) |
+| Packets dropped for want of room, a second | 3.1 | 0, 0, 77 (m2) | 0 | 0, 0, 0 (m29) |
+
+| Cost | A second | For each booking | Of which |
+| --- | --: | --: | --: |
+| CPU, ms | 80,041 | 200 | validators 88%, gateways 10%, generators 1.6% |
+| Blocks | 747 | 1.9 | joint batch 63%, base batch 22%, joint empty 5.8%, joint import 5.7%, base import 2.4%, base empty 0.67% |
+| Messages | 212,341 | 531 | shares 29%, vote 9.4%, answer 8.4%, ask 8%, heartbeat 6%, sums 5.5% |
+| Signatures | 82,848 | 207 | ed25519_checked 51%, bls_checked 24%, bls_signed 23%, ed25519_signed 2.3% |
+| Syncs | 23,003 | 58 |  |
+| Messages' kB | 110,539 | 276 |  |
+
+- **The slowest.** The 80 bookings that waited over 1,205 ms or got no answer came from eu-west 31%, us-west 22%, ap-northeast 20%, eu-central 14%. They were first-used 84%, popular 10%, rare 6.2%. They were due in second 17 30%, second 18 26%, second 19 12%, second 12 7.5%.
+- **Validators** used 71 cores. Half, 90% and the last used 0.086, 0.5, 1 (s01-07). The busiest thread was `worker` of s01-07, which ran for 56% of the time, and waited for a core for 19%.
+- **Gateways** used 8.1 cores. Half, 90% and the last used 1.6, 1.9, 1.9 (gateway-us-west-8400). The busiest thread was `worker` of gateway-us-west-8400, which ran for 44% of the time, and waited for a core for 12%.
+- **Calls for another leader:** the leader hands off 217, the leader is silent 9, an entry is ignored 3.
+- **Machines:** 30 recorded. 5 of 5 generators reported.
+- **Histories:** not checked.
