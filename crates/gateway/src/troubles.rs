@@ -113,7 +113,7 @@ fn of_partition(shared: &Shared, partition: PartitionId, vitals: &Vitals) -> Vec
     if let Some(ahead_ms) = vitals.time_ahead_ms {
         add(TimeAhead, format!("the time of {name} is {} s ahead of this node's clock", ahead_ms / 1_000));
     }
-    if vitals.findings.is_unknown || (vitals.account_is_refused && !vitals.awaits_account) {
+    if (vitals.findings.is_unknown || vitals.account_is_refused) && !is_admitted_by_members(shared, partition) {
         add(NotAdmitted, not_admitted(shared, partition));
     }
     if vitals.is_on_dropped_fork {
@@ -128,6 +128,14 @@ fn of_partition(shared: &Shared, partition: PartitionId, vitals: &Vitals) -> Vec
         add(Damaged, format!("this node's copy of {name} is damaged: it is repairing {parts} from its peers"));
     }
     troubles
+}
+
+/// An opened partition admits whom its members do. It may just have yet to be told of this gateway's party, or to be shown its key.
+fn is_admitted_by_members(shared: &Shared, partition: PartitionId) -> bool {
+    let (network, signers) = (shared.network(), &shared.authority.signers);
+    let counts = |&&ledger: &&LedgerId| signers.get(&None).or(signers.get(&Some(ledger))).is_some();
+    let admits = |base| shared.health.vitals_of(base).is_some() && !shared.health.is_turned_away_from(base);
+    partition.members().is_some_and(|members| members.iter().filter(counts).all(|&own| admits(network.base_chain(own))))
 }
 
 /// A validator can't vote in a ledger whose time it doesn't keep. A gateway's clock is wrong only if no ledger with a quorum

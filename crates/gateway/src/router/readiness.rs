@@ -187,6 +187,17 @@ mod tests {
     }
 
     #[test]
+    fn an_opened_partition_is_said_not_to_admit_a_gateway_only_if_its_member_does_not_either() {
+        let (router, opened) = (gateway(&ALL), PartitionId::opened(&[0, 1], 0).unwrap());
+        let counts = [opened, SHARED, ALL[1]].map(|partition| {
+            let findings = Findings { is_unknown: true, ..Findings::default() };
+            router.shared.health.update(partition, Some(Vitals { findings, ..Vitals::sound() }));
+            troubles::troubles(&router.shared).iter().filter(|one| one.kind == TroubleKind::NotAdmitted).count()
+        });
+        assert_eq!(counts, [0, 1, 3]);
+    }
+
+    #[test]
     fn a_gateway_that_starts_in_an_outage_waits_only_for_the_living_and_stays_ready_at_the_return() {
         let router = gateway(&ALL[1..2]);
         router.route(SHARED).parties[&Some(1)].ready.store(true, Relaxed);

@@ -89,7 +89,6 @@ impl Reporter {
             unwritten_for: self.unwritten.map_or(Duration::ZERO, |unwritten| unwritten.waited),
             time_ahead_ms: ahead_ms.filter(|&ahead_ms| ahead_ms > CLOCK_TOLERANCE_MS),
             account_is_refused: context.view().is_ready(None) && context.view().refuses_account(),
-            awaits_account: context.partition.is_opened() && !super::sides::knows_account(context),
             repairs: replica.repairs(),
             is_on_dropped_fork: context.ledgers().iter().any(|&ledger| replica.is_on_dropped_fork(ledger)),
         };

@@ -18,18 +18,12 @@ pub(super) struct Herald {
     is_introduced: bool,
 }
 
-/// Whether every side has heard of this process's account, if it has one.
-pub(super) fn knows_account(context: &Context) -> bool {
-    context.shared.authority.account.as_deref().is_none_or(|account| {
-        let admissions = context.replica.app().admissions();
-        context.ledgers().iter().all(|&ledger| admissions.has_heard_of(ledger, account))
-    })
-}
-
 impl Herald {
     fn publish_introduction(&mut self, context: &Context) {
-        if context.shared.authority.account.is_some() && !self.is_introduced && context.partition.is_opened() {
-            self.is_introduced = knows_account(context);
+        let account = context.shared.authority.account.as_deref();
+        if let Some(account) = account.filter(|_| !self.is_introduced && context.partition.is_opened()) {
+            let admissions = context.replica.app().admissions();
+            self.is_introduced = context.ledgers().iter().all(|&ledger| admissions.has_heard_of(ledger, account));
             if self.is_introduced {
                 context.shared.sides.note_introduced(context.partition);
             }

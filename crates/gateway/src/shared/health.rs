@@ -51,8 +51,6 @@ pub struct Vitals {
     pub time_ahead_ms: Option<u64>,
     /// By this replica's own state.
     pub account_is_refused: bool,
-    /// It is an opened partition that has yet to be told of the account, which its first booking there brings about.
-    pub awaits_account: bool,
     pub repairs: Repairs,
     pub is_on_dropped_fork: bool,
     /// The ledgers for which its log may lack votes.
@@ -87,7 +85,6 @@ impl Vitals {
             unwritten_for: Duration::ZERO,
             time_ahead_ms: None,
             account_is_refused: false,
-            awaits_account: false,
             repairs: Repairs::default(),
             is_on_dropped_fork: false,
             lost_for: None,
