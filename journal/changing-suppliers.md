@@ -85,6 +85,8 @@ The keys stay until the finish is settled, since a merge could open the intent a
 
 **An intent was made although its decision couldn't be.** The gateway went by its own replica, which shows nothing of a base chain that has lost its quorum. It now makes one linearizable read of the new partition first, which also finds a key that is taken, a full account and a lack of overlap. That costs a round trip and no commit. If the key is taken after that read, the attempt is `pending`, and the repeat gets the error. A partition that goes dark after the read still locks the trip: a gateway can't know that no other has sent the decision.
 
+**A refusal was answered while its intent was open**, if the old partition was solo or had stalled for 15 s. The client's next change was then refused for good as `replacement_open`. The answer is now `pending` until the intent is dropped.
+
 **A restored finish had no holds.** A recovery's lists had holds only for bookings. They now have a finish's too.
 
 **A repeat with a short `wait_ms` was `pending` for ever**, since each attempt went through all three commits again. A repeat now waits for the run that its gateway has under way, and an outcome that nobody waited for is kept for 15 s.

@@ -133,9 +133,8 @@ impl Change {
         match steps.take(old, Step::settling(finish)).await {
             // Another booking has taken the key since the intent. The error is left to a repeat, which changes nothing.
             _ if decision.error.is_some() => Err(Halt::Unfinished(None)),
-            // The refusal is final, and the intent will end one way or another.
-            _ if !is_booked => Ok(decision),
-            finish if finish.is_final() => Ok(Outcome { replaced: Some(finish.into()), ..decision }),
+            // A refusal waits too, since the client's next change would find the intent open, and be refused for good.
+            finish if finish.is_final() => Ok(Outcome { replaced: is_booked.then(|| finish.into()), ..decision }),
             finish => Err(Halt::Unfinished(finish.reason)),
         }
     }

@@ -80,7 +80,11 @@ fn a_client_that_never_waits_gets_the_outcome_of_a_change_by_repeating_it() {
 
 /// Has the railway go dark once the change has begun, and before its decision. Returns the request.
 fn open_intent(cluster: &mut Cluster) -> Value {
-    let request = with(swap("train", 1), json!({"wait_ms": 4_000}));
+    open_intent_for(cluster, 1)
+}
+
+fn open_intent_for(cluster: &mut Cluster, seats: u32) -> Value {
+    let request = with(swap("train", seats), json!({"wait_ms": 4_000}));
     HOTELS.iter().for_each(|name| cluster.stop(name));
     eventually("the intent is on its way", || cluster.send(&request).error.is_none());
     cluster.stop("r");
@@ -161,6 +165,22 @@ fn the_repeat_of_a_change_has_its_decision_once_the_old_partition_has_removed_th
     let repeat = cluster.commit(ACCOUNT, &swap("train", 1));
     assert_eq!((repeat.holds, repeat.replaced, repeat.passed_over), (first.holds, None, vec!["hotel".into()]));
     assert_eq!(at(&cluster.send(&swap("many", 2)), "/reason"), "sold_out");
+}
+
+#[test]
+fn a_change_is_not_answered_as_refused_while_its_intent_bars_the_next() {
+    let mut cluster = cluster_with_stay();
+    let request = open_intent_for(&mut cluster, 2);
+    HOTELS.iter().for_each(|name| cluster.stop(name));
+    cluster.start_validator("r");
+    let read = json!({"op": "read_booking", "partition": "rail", "booking": "train"});
+    eventually("the train is refused", || or_null(&cluster.send(&read), "/booking/state") == "refused");
+    // The gateway gives the finish up meanwhile.
+    let attempts = chimera_ops::ORPHAN_MS / 4_000 + 1;
+    (0..attempts).for_each(|_| assert_eq!(at(&cluster.send(&request), "/status"), "pending"));
+    HOTELS.iter().for_each(|name| cluster.start_validator(name));
+    eventually("it is refused", || or_null(&cluster.send(&request), "/reason") == "sold_out");
+    cluster.commit(ACCOUNT, &swap("next", 1));
 }
 
 #[test]
