@@ -234,6 +234,9 @@ pub struct PartitionStatus {
     /// A validator's name. While solo there is none, and each side has its own.
     pub leader: Option<String>,
     pub ready: bool,
+    /// For the metrics, which call no roll in opened partitions.
+    #[serde(skip)]
+    pub has_dark_member: bool,
     pub margins: Vec<Margin>,
     pub sides: Vec<SideStatus>,
     /// This node's writes that await their outcome, and the age of the oldest.

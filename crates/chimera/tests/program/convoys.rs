@@ -29,6 +29,23 @@ rail,probe,0-99,hotel+rail";
 const LOAD: &str = "bench --workload combinations --rate 60 --seconds 15 --audit-after 0 --patience-ms 90000";
 const BUNDLES: u64 = 60 * 15;
 
+fn stocked_network() -> Net {
+    let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
+    std::fs::write(&file, NETWORK).unwrap();
+    let net = Net::up_empty(&["--network", file.path().to_str().unwrap()]);
+    net.write("probes.csv", PROBES);
+    net.run("stock import probes.csv", &[]).ok();
+    net
+}
+
+fn metrics(net: &Net, validator: &str) -> String {
+    let (url, mut metrics) = (net.validator(validator).url, String::new());
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    write!(socket, "GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut metrics).unwrap();
+    metrics
+}
+
 struct Voyage {
     bench: Guard,
     net: Net,
@@ -37,11 +54,7 @@ struct Voyage {
 impl Voyage {
     /// Returns once hotel's captain has sent many convoys.
     fn begin() -> Voyage {
-        let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
-        std::fs::write(&file, NETWORK).unwrap();
-        let net = Net::up_empty(&["--network", file.path().to_str().unwrap()]);
-        net.write("probes.csv", PROBES);
-        net.run("stock import probes.csv", &[]).ok();
+        let net = stocked_network();
         let log = std::fs::File::create(net.path("log")).unwrap();
         let mut command = net.command(LOAD, &["--history", "history", "--report", "report"]);
         let voyage = Voyage { bench: Guard(command.stdout(Stdio::null()).stderr(log).spawn().unwrap()), net };
@@ -63,10 +76,7 @@ impl Voyage {
 
     /// How many signals of a kind a validator has sent.
     fn sent(&self, validator: &str, kind: &str) -> u64 {
-        let (url, mut metrics) = (self.net.validator(validator).url, String::new());
-        let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-        write!(socket, "GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        socket.read_to_string(&mut metrics).unwrap();
+        let metrics = metrics(&self.net, validator);
         let name = format!("chimera_messages_sent_total{{kind=\"{kind}\"}} ");
         metrics.lines().find_map(|line| line.strip_prefix(&name)).map_or(0, |count| count.parse().unwrap())
     }
@@ -155,4 +165,19 @@ fn convoys_go_on_without_a_dark_ledger_and_take_its_partitions_again_when_it_is_
         (is_lent && voyage.sent("r1", "shares") >= shares + 10).then_some(())
     });
     voyage.end();
+}
+
+#[test]
+fn a_dark_partner_shows_in_the_metrics_of_a_supplier_that_has_no_business_there() {
+    let net = stocked_network();
+    let await_gauge = |value: u8| {
+        let line = format!("chimera_status_solo{{partition=\"*\"}} {value}");
+        eventually(&line, || metrics(&net, "h5").contains(&line).then_some(()));
+    };
+    net.run("book --timeout 90 hotel:probe rail:probe", &[]).ok();
+    await_gauge(0);
+    net.control().ask(Request::Cut(vec!["r1".into(), "r2".into()])).unwrap();
+    await_gauge(1);
+    net.control().ask(Request::Cut(Vec::new())).unwrap();
+    await_gauge(0);
 }

@@ -113,7 +113,7 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
         }
     };
     let ready = family("ready", "1 if this node has caught up with the partition");
-    let solo = family("solo", "1 while the partition's ledgers work apart");
+    let solo = family("solo", "1 while the partition takes no bundles, since its ledgers work apart or one is dark");
     let in_flight = family("in_flight", "Writes that await their outcome");
     let oldest = family("oldest_pending_seconds", "The age of the oldest write that awaits its outcome");
     let margin = family("margin_percent", "A ledger's margin toward another");
@@ -127,10 +127,13 @@ pub fn exposition(registry: &Registry, status: &status::Status, shared: &Shared)
     }
     let solo_partitions = status.solo_partitions();
     let is_solo = |one: &&&PartitionStatus| solo_partitions.contains(&one.name);
+    // An opened partition goes solo only for a ledger's own business, and a supplier's processes watch no partner's base chain.
+    let refusing = status.refusing_partitions();
+    let awaits_partner = |one: &PartitionStatus| one.has_dark_member && !refusing.contains(&one.name);
     for (&name, group) in &groups {
         let (is_opened, name) = (name == OPENED_LABEL, ("partition", name));
         ready(&[name], group.iter().all(|one| one.ready).into());
-        solo(&[name], group.iter().any(|one| is_solo(&one)).into());
+        solo(&[name], group.iter().any(|one| is_solo(&one) || awaits_partner(one)).into());
         in_flight(&[name], group.iter().map(|one| one.in_flight as f64).sum());
         oldest(&[name], group.iter().filter_map(|one| one.oldest_pending_ms).max().unwrap_or(0) as f64 / 1e3);
         // Most pairs of a large network share no validators.

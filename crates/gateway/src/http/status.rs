@@ -212,6 +212,7 @@ impl<'a> Picture<'a> {
             height: report.status.committed,
             leader: sides.first().filter(|_| report.status.joint).and_then(|side| side.leader.clone()),
             ready: report.ready,
+            has_dark_member: report.has_dark_member,
             margins: pairs.filter(|(own, other)| own.id != other.id).map(margin).collect(),
             sides,
             in_flight: router.route(id).writes_in_flight(),

@@ -65,6 +65,8 @@ pub struct Report {
     pub sets: Sets,
     pub rules: chimera_types::Rules,
     pub ready: bool,
+    /// In an opened partition, which stays joint meanwhile: a member that has opened it is dark.
+    pub has_dark_member: bool,
     pub oldest_pending_ms: Option<u64>,
     pub channels: BTreeMap<(LedgerId, PartitionId), Counts>,
     /// Those to partitions that a ledger has approved, and this process has not installed.

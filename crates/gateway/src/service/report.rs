@@ -134,6 +134,9 @@ fn report(
         sets: context.replica.sets().clone(),
         rules: app.committed_rules(),
         ready: route.is_ready(None),
+        has_dark_member: context.partition.is_opened()
+            && context.view().unopened_member().is_none()
+            && context.replica.has_dark_ledger(),
         oldest_pending_ms: oldest_ms.map(|sealed_ms| context.now_ms.saturating_sub(sealed_ms)),
         channels: ends.map(counted).collect(),
         planned_channels: planned.map(counted).collect(),
