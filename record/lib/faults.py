@@ -202,7 +202,7 @@ class Faults:
                 self.net.wipe(name)
             elif how == "rollback":
                 shutil.rmtree(disk)
-                (self.net.dir / "copies" / name).rename(disk)
+                shutil.move(self.net.dir / "copies" / name, disk)
             for file in hit:
                 data = bytearray(file.read_bytes())
                 data[self.rng.randrange(max(1, len(data.rstrip(b"\0"))))] ^= 16
