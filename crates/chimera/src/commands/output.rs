@@ -20,12 +20,11 @@ pub fn show(outcome: &Outcome, json: bool) -> Result<ExitCode> {
     if outcome.assurance == Some(Assurance::Overlap) && !json {
         println!("  this has only overlap assurance");
     }
-    if !outcome.passed_over.is_empty() && !json {
+    if !outcome.passed_over.is_empty() && !json && outcome.status != Status::Committed {
         let sources = printable(&outcome.passed_over.join(", "));
         match outcome.status {
             Status::Pending => println!("  it waits for {sources}"),
             Status::Ok => println!("  there is no answer from {sources}"),
-            Status::Committed => println!("  {sources} has removed the account, and doesn't say what it has released"),
             _ => println!("  this takes no account of {sources}, where the account can't book"),
         }
     }
@@ -99,6 +98,11 @@ pub fn describe(outcome: &Outcome) -> String {
         };
         lines.push(format!("The old booking, in {}, {deed}", printable(old.partition.as_deref().unwrap_or(""))));
         lines.extend(old.holds.iter().map(hold_line));
+    } else if let ([old], Status::Committed) = (&outcome.passed_over[..], outcome.status) {
+        let old = printable(old);
+        lines.push(format!(
+            "Nothing shows what the old booking has released. The gateway says that {old} has removed the account."
+        ));
     }
     let namesakes = outcome.bookings.iter().flatten().skip(1).filter(|_| outcome.booking.is_some());
     lines.extend(
