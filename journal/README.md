@@ -169,7 +169,7 @@ Each file records one decision or check: the problem, the options with their num
 
 - [The outside check](outside-check.md): the promises, against records of clients under faults.
 - [Fault runs](fault-runs.md) of release builds.
-- Reviews of the tests that changed with [convoys](review-of-convoys-tests.md), and with [counts and lazy gateways](review-of-counts-and-lazy-gateways.md).
+- Reviews of the tests that changed with [convoys](review-of-convoys-tests.md), with [counts and lazy gateways](review-of-counts-and-lazy-gateways.md), and [for 0.6.0](review-of-0.6.0.md).
 - The checks before [0.4.0](checks-of-0.4.0.md) and [0.5.0](checks-of-0.5.0.md), and [the outside check of 0.6.0](checks-of-0.6.0.md).
 - [The seeds of 0.6.0](seeds-of-0.6.0.md): fresh sweeps, narrower judges, and the convoys' rules taken out again.
 - [Releasing 0.6.0](releasing-0.6.0.md): upgrades from every release, fixtures and installs.
