@@ -34,7 +34,7 @@ P1 to P8 and the assumptions have their old wording.
 
 ## The runs
 
-All ran on one 32-core machine beside builds and other networks, at load averages of 55 to 325 unless a row says more. *Wait* is the longest time in seconds for which work that had its quorums stood still, and 30 fails. A row that says *held* had no breach of any promise. `many` has six ledgers and 14 validators unless the row says otherwise. `record/run` doesn't count its faults, so its rows name the scenarios.
+All ran on one 32-core machine beside builds and other networks, at load averages of about 50 to 325, and at times over 700. *Wait* is the longest time in seconds for which work that had its quorums stood still, and 30 fails. A row that says *held* had no breach of any promise. `many` has six ledgers and 14 validators unless the row says otherwise. `record/run` doesn't count its faults, so its rows name their kinds.
 
 ### On 7ff1fc9e
 
@@ -69,11 +69,27 @@ All ran on one 32-core machine beside builds and other networks, at load average
 | `many --lanes`, WAN, churn | 61025 | 5,564 | 8, with 4 lost disks | 10.8 | Held |
 | `many`, 12x24, churn | 61024 | 24,467 | 11 | 8.7 | Held |
 
+### On the release build of 8d17e361, after the last change to consensus or execution
+
+Two later changes to the program, of an alert and of a message of `chimera verify`, weren't in it.
+
+| Run | Seed | Requests | Faults | Wait | Verdict |
+|---|--:|--:|---|--:|---|
+| `run`, three ledgers, churn | 62002 | 142,328 | Cuts, pauses, kills, spoilt disks and a full disk | 13.6 | Held, after a start that a slip in the script ended |
+| `run`, three ledgers | 62007 | 83,717 | `power leaders`, with 2 power cuts | 9.4 | Held |
+| `run --lanes`, three ledgers, churn | 62006 | 20,054 | The usual | 25.1 | Held. That wait was the load's, which sent no such move for a while. |
+| `changes --counts --lies` | 62004 | 643 changes, added nights, amendments and counts | Kills, outages and a recovery | | Held, and all 9 lies were noticed |
+| `recoveries --both` | 62005 | 2,148 | A recovery | | Held, with 6 kept tokens refused |
+| `many --lanes`, 8x16, WAN, churn | 61016 | 11,576 | 35, with 2 power cuts | 23.6 | Held |
+| `many`, 12x24, `rush racing_moves shrinking_overlap wide_rush` | 62001 | 176,520 | 6, and 16 changes of overlap | 6.0 | Held |
+| `many`, 12x24, captains, power and `wide_outage`, churn | 62003 | 25,103 | 8, with 2 power cuts | 60.4 | **Stalled** at a load average of 140 to 185. No answer was wrong. |
+
 ## What was found
 
-No run lost a booking, sold a unit twice, showed half a bundle or gave a stale fresh read.
+No run lost a booking, sold a unit twice, showed half a bundle or gave a stale answer to a `latest` read or one with a token.
 
-- **A refused change of suppliers could bar the next one.** While the old partition was solo, a gateway gave the new partition's refusal without dropping the intent, which then stayed for 15 s. The client's next change was refused for good as `replacement_open`. The gateway now answers `pending` until the intent is dropped.
+- **A refused change of suppliers could bar the next one.** While the old partition was solo, a gateway gave the new partition's refusal without dropping the intent, which then stayed for 15 s. The client's next change was refused for good as `replacement_open`. The gateway now answers `pending` until the intent is dropped. A script that had shown it in one of two tries then passed both.
+- **Solo partitions merge slowly on a busy machine.** In seed 62003 a ledger returned after 24 s, and its 40 partitions merged one by one, about 1.5 s apart. Twenty waited over 30 s and the last 60 s, while other bundles kept their rate. That is within [the stated bound](../docs/guarantees.md#many-partitions-at-once), but not within the record's. Three earlier runs with that scenario waited 8 to 16 s at most. It came too late for a change to consensus, so it is a known issue, and the run wasn't repeated.
 - **A gateway on an empty disk is slow under load.** With 51 partitions and 70 handovers it took 45 s to catch up, at a load average of 82. A booking waited 26 s, and requests overran their `wait_ms` by over 7 s. That is a known issue.
 - **A validator that had lost its disk once took 29 s to vote again**, with 38 partitions and a load average of 85. It had caught up after about 10 s. Eight further losses took up to 12 s, on either build. The cause isn't traced, and it is a known issue.
 - **The stall of seed 61023** came while another program with a higher priority filled the machine. For 80 s no base chain committed either, validators called their disks stuck, and blocks were over 5 s old when they were voted on. That is outside the assumption for progress, and bookings resumed by themselves. The second run was made to tell the build from the machine, and doesn't cancel the first.
