@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
 use chimera_consensus::{Message, Proposal};
+use chimera_ops::{Batch, Commands};
 use chimera_store::{Durability, Store};
 use chimera_types::*;
 
@@ -101,7 +102,13 @@ impl World {
             Entry::Handover(_) => 2,
             _ => 0,
         };
-        BLOCK_CHARGE + block.size() as u64 + PAIRING_CHARGE * block.entries.iter().map(pairings).sum::<u64>()
+        // A batch is charged for the most that it may have to do, even if it is only a replay.
+        let work = |entry: &Entry| {
+            let (Entry::Application(bytes), partition) = (entry, block.header.draft.partition) else { return None };
+            Batch::open(&self.network, partition, bytes)?.decode(&self.network, partition, &mut Commands::default())
+        };
+        let extra = |entry| PAIRING_CHARGE * pairings(entry) + work(entry).unwrap_or(0);
+        BLOCK_CHARGE + block.size() as u64 + block.entries.iter().map(extra).sum::<u64>()
     }
 
     /// The quota stays as it is.
@@ -148,7 +155,7 @@ impl World {
         let old = here.filter(|known| known.deciders.contains(&victim)).flat_map(|known| &known.block.entries);
         let of_victim = |entry: &&Entry| {
             let Entry::Application(bytes) = entry else { return false };
-            let batch = chimera_ops::Batch::open(&self.network, partition, bytes);
+            let batch = Batch::open(&self.network, partition, bytes);
             batch.is_some_and(|batch| batch.head.author.operator() == Some(victim))
         };
         let replay = self.dice.any(old.filter(of_victim)).cloned();
