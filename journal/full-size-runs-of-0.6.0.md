@@ -10,7 +10,7 @@ One machine can't answer these. It holds twelve ledgers at most, and a killed pr
 4. What do 64 ledgers and 400 validators carry promptly, and what fills first?
 5. On the release's last build, what rate do 24 ledgers keep up for five minutes, and where does the time go? What do four faults cost at two thirds of that, and an overload of twice as much? Do the answers to 2 and 3 hold after the last fixes?
 
-The smallest cluster that answers them is the reference layout: 30 machines of eight cores. The power cuts need one small machine more, for a client that keeps its record. One set of machines serves the first four questions, for about an hour, and another the last, for half an hour.
+The smallest cluster that answers them is the reference layout: 30 machines of eight cores. The power cuts need one small machine more, for a client that keeps its record. One set of machines serves the first four questions, for about an hour, and another the last, for half an hour. A third set of 30 runs `tessera` on the last build meanwhile, for a quarter of an hour, since the two would not fit one after the other before the release.
 
 ## Method
 
