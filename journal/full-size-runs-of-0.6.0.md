@@ -119,6 +119,8 @@ More machines weren't added. The largest captain's worker ran for 56% of the tim
 
 ### In full: 64x400 at 400 a second
 
+At the least prices of `models/convoy_costs.py`, this takes 16 cores and waits 235 / 297, or 410 / 473 with a pull.
+
 | Bookings | Offered a second | Committed | Missed | p50, ms | p99 | Round trips alone |
 | --- | --: | --: | --: | --: | --: | --: |
 | All | 400 | 395 | 0 | 456 | 1,205 | 211 / 266 |
@@ -174,3 +176,110 @@ More machines weren't added. The largest captain's worker ran for 56% of the tim
 - **Calls for another leader:** the leader hands off 217, the leader is silent 9, an entry is ignored 3.
 - **Machines:** 30 recorded. 5 of 5 generators reported.
 - **Histories:** not checked.
+
+## The last build: `tessera`
+
+From here on the build is 8d17e361. These runs were on the third set of machines, each on a new network and with no warming. Every history at 25,000 passed, and none was recorded at 100,000.
+
+| Build | 25,000 a second for 60 s | Cores | Hosts took, % |
+|---|--:|--:|--:|
+| 8d17e361 | 262 / 364 | 57 | 8 |
+| 0.5.0 | 253 / 342 | 64 | 8 |
+| 8d17e361 | 256 / 362 | 65 | 9 |
+| 0.5.0 | 263 / 373 | 63 | 11 |
+| 8d17e361 | 250 / 430 | 57 | 6 |
+| 0.5.0 | 261 / 371 | 62 | 8 |
+
+One more run of 0.5.0, on the second set, had 242 / 308 with 3% taken.
+
+**At 25,000 the two are now level**, but for the first second, which has the election and a p99 of about 580. In the first run `air+hotel` made 1,662 blocks where `hotel+rail` made 4,480, and its bookings waited 280 ms at the median for the other's 248.
+So its leader paced itself, and the wait was in the leader's queue. In the second run it made 4,208, and the medians were equal. Why it paced itself wasn't traced.
+
+**At 100,000 for 20 s it is still worse.** It turned away 168,557, most of them in the first six seconds, and had a median of 369. 0.5.0 turned none away in four regions, at 331 / 1,087. The fifth region's report was deleted by mistake.
+
+## The last build: 24 ledgers
+
+| Bundles a second | For | The network | Turned away | Popular | Rare | Cores |
+|--:|--:|---|--:|--:|--:|--:|
+| 350 | 25 s | after 12 s at 150 | 139 | | | |
+| 250 | 18 s | after that | 0 | 302 / 426 | 522 / 661 | 46 |
+| **300** | **5 min** | after that | **0** | **308 / 461** | **530 / 708** | 57 |
+| 270 | 25 s | on the third set, after 12 s at 150 | 0 | 390 / 2,494 | 639 / 2,750 | 57 |
+
+A first try at 300 is void, since its generators hadn't stocked in time. The third set of machines was added during the second.
+
+| Fault, at 200 a second | Before | From 3 s later | Unanswered | Target |
+|---|--:|--:|--:|---|
+| The largest captain, on a new network | 335 / 1,006 | 351 / 707 | 0 | met |
+| The busiest host | 307 / 629 | 305 / 657 | 0 | met |
+| The captains' region | 290 / 578 | 446 / 3,742, and 437 / 855 from 9 s later | 0 | missed |
+| The largest ledger is dark for 18 s, for the others | 294 / 1,414 | 297 / 599, and 416 / 25,961 after its return | 0 | met until the return |
+| The same, for its own bundles | | The last committed 59 s after its return. | 67 | missed |
+
+The region's long tail is all at the gateway of that region, which had a p99 of 5,380 where the others had 786 to 866. Two earlier tries at the captain are void: in one the script killed the gateways too, and in the other two generators hadn't stocked in time.
+The histories of both tables passed where they were recorded, which is for five minutes and for the faults. Their pools were read at once, so they don't show that pulled units came home.
+
+## What stands in the way
+
+- **The largest captain's worker.** At 300 a second it ran for 50% of the time and waited for a core for 13%, averaged over changes of captain, while machines were half idle. At 600 it was full, with 67% and 24%.
+- **A bundle still costs 1.9 blocks, 446 messages and 196 ms of CPU.** That is 59 cores where the least prices would take 10.4, for waits of 234 / 297, or 408 / 472 with a pull.
+- **The slowest 1% are pulls from far regions**, and 58% of them are first uses.
+- **A full worker turns into a storm of elections**, which a modest load keeps going. An overload, a large ledger's return and a full power cut all end in it.
+
+### In full: 24x160 at 300 a second, for five minutes
+
+| Bookings | Offered a second | Committed | Missed | p50, ms | p99 | Round trips alone |
+| --- | --: | --: | --: | --: | --: | --: |
+| All | 300 | 300 | 0 | 328 | 675 | 211 / 266 |
+| `first-used` | 11 | 11 | 0 | 547 | 1,073 | 360 / 414 |
+| `popular` | 240 | 240 | 0 | 308 | 461 | 211 / 266 |
+| `rare` | 50 | 50 | 0 | 530 | 708 | 360 / 414 |
+
+| Stage, ms | Count | Mean | p50 | p90 | p99 | Machines' p50: half, 90%, last |
+| --- | --: | --: | --: | --: | --: | --: |
+| Admitted at the gateway | 71,862 | 0.8 | 0.29 | 1.8 | 7.3 | 0.29, 0.37, 0.37 (m27) |
+| Or admitted and pulled | 18,138 | 148 | 145 | 231 | 338 | 138, 223, 223 (m29) |
+| Batch sent | 90,000 | 0.033 | 0.13 | 0.23 | 0.25 | 0.13, 0.13, 0.13 (m27) |
+| Back in a block | 90,000 | 311 | 317 | 407 | 506 | 308, 351, 351 (m29) |
+| - the leader's queue | 226,459 | 44 | 35 | 88 | 180 | 9.7, 39, 41 (m3) |
+| - block built and sent | 156,554 | 3.2 | 1.8 | 7.3 | 15 | 0.84, 1.9, 3.1 (m3) |
+| - taken up by a validator | 5,089,949 | 49 | 46 | 87 | 112 | 47, 82, 93 (m22) |
+| - executed, and 1b signed | 5,089,949 | 3.7 | 2.4 | 7.2 | 26 | 2.4, 3.3, 10 (m15) |
+| - taken up by a gateway, since it was begun | 224,951 | 38 | 29 | 89 | 101 | 26, 89, 89 (m29) |
+| - checked there | 224,951 | 0.34 | 0.31 | 0.49 | 0.98 | 0.3, 0.39, 0.39 (m27) |
+| Decided and verified at the gateway | 90,000 | 10 | 0.14 | 0.25 | 158 | 0.14, 0.14, 0.14 (m26) |
+| - 1b synced | 5,223,636 | 3.4 | 1.8 | 6.7 | 31 | 1.9, 2.5, 14 (m15) |
+| - polka, and 2a signed | 5,209,188 | 82 | 76 | 117 | 159 | 68, 111, 114 (m1) |
+| - 2a synced | 5,209,045 | 3.1 | 1.4 | 5.8 | 33 | 1.6, 2.1, 15 (m15) |
+| Answered | 90,000 | 0.24 | 0.15 | 0.55 | 2.5 | 0.16, 0.17, 0.17 (m26) |
+| The client: sending, retries and verifying |  | 4.8 |  |  |  |  |
+
+| Machines | Validators' mean | Half, 90%, most | Gateways' mean | Half, 90%, most |
+| --- | --: | --: | --: | --: |
+| Computing, % | 20 | 19, 25, 29 (m0) | 18 | 17, 21, 21 (m27) |
+| In the kernel, % | 5.7 | 5.6, 6.7, 10 (m15) | 3.4 | 3.2, 4, 4 (m25) |
+| Other programs, mostly the tunnel, % | 12 | 12, 15, 16 (m0) | 7.1 | 6.8, 8.4, 8.4 (m27) |
+| Waiting for the disk, % | 4.7 | 4.6, 5.7, 7.7 (m15) | 1.2 | 1.1, 1.5, 1.5 (m27) |
+| Idle, % | 50 | 50, 63, 68 (m12) | 65 | 69, 71, 71 (m28) |
+| Taken by the host, % | 7.6 | 5.3, 17, 36 (m15) | 5.3 | 3.2, 13, 13 (m25) |
+| Threads waiting for a core | 1.3 | 1, 1.6, 6.9 (m15) | 0.41 | 0.39, 0.74, 0.74 (m26) |
+| The busiest thread, % of a core | 31 | 30, 43, 50 (m0) | 38 | 37, 45, 45 (m27) |
+| Sent, Mbit/s | 37 | 32, 65, 76 (m0) | 6.4 | 6.4, 6.8, 6.8 (m29) |
+| Sent, packets a ms | 9.9 | 9.4, 14, 16 (m0) | 4.6 | 4.6, 4.8, 4.8 (m29) |
+| Packets dropped for want of room, a second | 0 | 0, 0, 0 (m9) | 0 | 0, 0, 0 (m29) |
+
+| Cost | A second | For each booking | Of which |
+| --- | --: | --: | --: |
+| CPU, ms | 58,855 | 196 | validators 86%, gateways 12%, generators 2.2% |
+| Blocks | 560 | 1.9 | joint batch 60%, base batch 24%, joint import 7.1%, joint empty 6.1%, base import 2.6%, base empty 0.68% |
+| Messages | 133,873 | 446 | shares 34%, vote 13%, answer 9%, ask 8.8%, sums 6.1%, heartbeat 5% |
+| Signatures | 55,015 | 183 | ed25519_checked 51%, bls_signed 28%, bls_checked 19%, ed25519_signed 2.5% |
+| Syncs | 15,804 | 53 |  |
+| Messages' kB | 66,450 | 221 |  |
+
+- **The slowest.** The 895 bookings that waited over 675 ms or got no answer came from ap-northeast 41%, eu-central 21%, eu-west 13%, us-west 13%. They were first-used 58%, rare 38%, popular 3.8%. They were due in second 34 3.8%, second 223 3%, second 33 2.3%, second 37 1.9%.
+- **Validators** used 50 cores. Half, 90% and the last used 0.24, 0.65, 1.4 (host-01). The busiest thread was `worker` of host-01, which ran for 50% of the time, and waited for a core for 13%.
+- **Gateways** used 7.1 cores. Half, 90% and the last used 1.4, 1.7, 1.7 (gateway-us-west-8400). The busiest thread was `worker` of gateway-us-west-8400, which ran for 45% of the time, and waited for a core for 3%.
+- **Calls for another leader:** the leader hands off 1,178, the leader is silent 8, an entry is ignored 6.
+- **Machines:** 30 recorded. 5 of 5 generators reported.
+- **Histories:** check ok; check ok; check ok; check ok; check ok.
