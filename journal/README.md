@@ -39,6 +39,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Failing captains](failing-captains.md): replacing a captain by one election.
 - [Faulty peers in convoys](faulty-peers-in-convoys.md): the engine's limits on what others send.
 - [Many stalls](many-stalls.md): taking turns at elections when many partitions stall.
+- [Housekeeping and backlogs](housekeeping-and-backlogs.md): what may wait in a stalled partition, and how a busy captain is told from a faulty one.
 - [Upkeep](upkeep.md): one queue for what partitions do of their own accord.
 - [Sweeps](sweeps.md): that upkeep, in convoys.
 

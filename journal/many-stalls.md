@@ -55,3 +55,5 @@ What to try, in order:
 1. Let a pull's import, an acknowledgment and a unit's return wait for a dark partner until somebody needs those units.
 2. Have the anchor's queue pace merges and partners' terms too. Alone it would get through only a few partitions a second, so this needs the next.
 3. Carry timeout votes and merges in lists, as convoys carry other votes.
+
+[Housekeeping and backlogs](housekeeping-and-backlogs.md) has what came of the first.
