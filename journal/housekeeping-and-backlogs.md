@@ -8,10 +8,10 @@ To see why partitions left their ballots, each validator printed its reason. Wit
 
 | Reason | Partitions |
 |---|--:|
-| Only entries, mostly the imports of pulled units | 29 |
+| Only entries, mostly the imports of pulled units | 32 |
 | Only a due block: idle units, or a timed snapshot | 17 |
-| Both | 13 |
-| An undecided lock | 5 |
+| Both | 9 |
+| An undecided lock | 6 |
 | Something else | 2 |
 
 An acknowledgment counted as essential, so it even had the operator's own lane.
