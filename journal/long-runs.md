@@ -61,3 +61,29 @@ The design expected convoys to replace these. Each still serves something that c
 ## A flood's first seconds
 
 In the `tessera` run that turned nothing away, the first four seconds had a p99 of 1.4 to 2.1 s, and each later one 0.50 to 0.83. So its longer tail is all in the election by which a very busy partition leaves the convoys, and in working off that backlog on a full machine.
+
+Separate machines then showed that one such election in three [chose a far region](full-size-runs-of-0.6.0.md#tessera-in-turn-with-050), since it took the next term whoever led that. It now takes the first term whose leader is in the best region.
+Keeping a once busy partition out of the convoys for minutes would save later floods their election. It wasn't built, since a large import would then do the same to any popular partition.
+
+## Five minutes on the release
+
+These are one run each of a release build of 4bb96e70, which also hands off before a tenure is over. All three histories passed, and nothing was turned away. [The manual](../docs/performance.md#many-ledgers) has the waits.
+The limit for 300 a second is 5.2 cores, by `models/convoy_costs.py` at the least prices, and the round trips alone take 211 / 266 ms.
+
+| Stage, ms: p50 / p99 | 300 a second | 350 | 400 |
+|---|--:|--:|--:|
+| Admitted and pulled, for a fifth of the bundles | 146 / 254 | 149 / 256 | 152 / 285 |
+| Back in a decided block | 314 / 460 | 337 / 509 | 355 / 575 |
+| - waiting for the beat | 43 / 188 | 48 / 196 | 48 / 200 |
+| - on its way to a validator | 47 / 94 | 50 / 101 | 52 / 111 |
+| - executed | 2.8 / 23 | 4 / 35 | 5.2 / 44 |
+| - 1b synced | 1.7 / 15 | 1.9 / 20 | 2.2 / 21 |
+| - polka | 68 / 134 | 72 / 152 | 76 / 168 |
+| The machine, %: computing, kernel, disk, idle | 55, 14, 2, 30 | 60, 14, 2, 25 | 63, 15, 2, 21 |
+| A validator's cores: half, 90%, the last | 0.25, 0.77, 1.1 | 0.27, 0.82, 1.2 | 0.27, 0.86, 1.3 |
+| The busiest worker, %: running, waiting for a core | 37, 12 | 40, 17 | 43, 22 |
+| CPU for each bundle, ms | 71 | 66 | 60 |
+| Votes for another leader: handoffs, others | 417, 0 | 419, 0 | 412, 14 |
+
+The last validator is the host with the most ledgers. At 400 the syncs' p99 fell from 153 ms to 21, and no tenure ran out, but one partition still stood for 5.4 s.
+[What stands in the way](the-common-worker.md#what-stands-in-the-way) of 1,000 a second is as before: the machine is full at four times the limit's CPU, half of that doesn't depend on the rate, and the profile is flat.
