@@ -8,6 +8,12 @@ The aim was 10,000 fresh seeds after the last change to consensus or execution, 
 |---|--:|--:|--:|--:|
 | 8d17e361 | 831 | 831 | 681 | 0 |
 
+The sweep is of 10,100 seeds, and had come that far when this was written.
+
+**Seed 5910974910924975 failed for a gap in a judge.** A Byzantine validator had one `move --all` replayed in about 60 solo blocks. The quota charges each batch its declared work, as in 0.5.0, and the judge's estimate of the charge left that out. Replays aren't essential, so they can't use up what is kept for bringing units home. The estimate now adds that work, which raises its bound by as much, and the seed passes. A model that didn't write that change has reviewed it. The sweep's build has the old judge.
+
+**Seed 844426403878829 still fails, and lost nothing.** The judge of disks found height 0 of 35 on a validator that had been wiped, had begun a new log after a handover, and was then damaged. The simulator withholds the archive of handovers from such a process, as in [an earlier case](bugs/disk-judge-withholds-the-archive.md). With that archive, which a node always starts from, the same disk gives height 35. Why the running replica had come by the handover without it, and didn't log it, isn't traced, so this is a [known issue](../docs/known-issues.md#waste).
+
 Each seed is a number from 400,000,000 on, plus the [ranges and bits](../crates/sim/README.md#a-run) that this number draws. Of a hundred, about 45 open their partitions, 10 have small limits and 10 a ledger that joins. Independently of that, 12 have a ledger that leaves, 25 quorums with parts, 20 changes of suppliers, 20 counts and 5 six ledgers.
 
 A seed of that mix took 5.5 s of CPU on a full machine. The profile is flat: the simulator's own code has 5%, and no function over 6%. The last sweep's build had thin LTO, the machine's own instructions and a profile of 21 seeds, and took 4 to 5 s. The two weren't timed in turn.
