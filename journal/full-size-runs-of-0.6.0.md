@@ -205,8 +205,10 @@ So its leader paced itself, and the wait was in the leader's queue. In the secon
 | 250 | 18 s | after that | 0 | 302 / 426 | 522 / 661 | 46 |
 | **300** | **5 min** | after that | **0** | **308 / 461** | **530 / 708** | 57 |
 | 270 | 25 s | on the third set, after 12 s at 150 | 0 | 390 / 2,494 | 639 / 2,750 | 57 |
+| 400 | 5 min | after that | 9,520 | 423 / none | 674 / none | 69 |
 
 A first try at 300 is void, since its generators hadn't stocked in time. The third set of machines was added during the second.
+At 400 there were short stalls after 40, 80 and 110 s, and one of a minute after 230 s. One validators' machine lost 45% of its CPU throughout, and in the run at 300 one lost 36%.
 
 | Fault, at 200 a second | Before | From 3 s later | Unanswered | Target |
 |---|--:|--:|--:|---|
@@ -219,12 +221,20 @@ A first try at 300 is void, since its generators hadn't stocked in time. The thi
 The region's long tail is all at the gateway of that region, which had a p99 of 5,380 where the others had 786 to 866. Two earlier tries at the captain are void: in one the script killed the gateways too, and in the other two generators hadn't stocked in time.
 The histories of both tables passed where they were recorded, which is for five minutes and for the faults. Their pools were read at once, so they don't show that pulled units came home.
 
+### Twice the capacity, and a last power cut
+
+The client that keeps its power offered 200 a second for 62 s, and five more generators added 400 a second for 15 s. Those recorded no history, and repeated nothing.
+**That overload passed.** They had 18 of 6,000 turned away, at 484 / 2,753, and the client none. Its medians rose from about 400 to between 510 and 860 ms, and were back within 3 s of the end. So 600 a second can be carried for a while, although 400 doesn't last.
+
+In second 56 all 30 machines lost power, for 5 s. The client gave up after 8 s this time, so no load held the network down, and its closing reads were all answered within a minute.
+Its 1,355 open writes were repeated, and all 12,400 bookings and 19,302 pools were read back. **Nothing was lost or doubled**, and the history of 484,068 lines has no violation.
+
 ## What stands in the way
 
 - **The largest captain's worker.** At 300 a second it ran for 50% of the time and waited for a core for 13%, averaged over changes of captain, while machines were half idle. At 600 it was full, with 67% and 24%.
 - **A bundle still costs 1.9 blocks, 446 messages and 196 ms of CPU.** That is 59 cores where the least prices would take 10.4, for waits of 234 / 297, or 408 / 472 with a pull.
 - **The slowest 1% are pulls from far regions**, and 58% of them are first uses.
-- **A full worker turns into a storm of elections**, which a modest load keeps going. An overload, a large ledger's return and a full power cut all end in it.
+- **A full worker turns into a storm of elections**, which a modest load keeps going. A large overload, a large ledger's return and a full power cut under lasting load all end in it.
 
 ### In full: 24x160 at 300 a second, for five minutes
 
