@@ -174,7 +174,7 @@ Each file records one decision or check: the problem, the options with their num
 - The checks before [0.4.0](checks-of-0.4.0.md) and [0.5.0](checks-of-0.5.0.md), and [the outside check of 0.6.0](checks-of-0.6.0.md).
 - [The seeds of 0.6.0](seeds-of-0.6.0.md): fresh sweeps, narrower judges, and the convoys' rules taken out again.
 - [Releasing 0.6.0](releasing-0.6.0.md): upgrades from every release, fixtures and installs.
-- The scripts of earlier bugs [under rules 4](earlier-bugs-under-rules-4.md), and [before 0.5.0](checks-of-0.5.0-scripts.md).
+- The scripts of earlier bugs [under rules 4](earlier-bugs-under-rules-4.md), [before 0.5.0](checks-of-0.5.0-scripts.md) and [before 0.6.0](checks-of-0.6.0-scripts.md).
 - Promises that got weaker [after 0.2.0](promises-since-0.2.0.md) and [after 0.3.0](promises-of-0.3.0.md).
 
 ## Bugs
