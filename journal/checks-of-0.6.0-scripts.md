@@ -20,7 +20,7 @@ A model that wrote none of the release's code ran 367 cases on a release build o
 
 The ports are in `known-issues/fixed`, and keep their originals' verdicts.
 
-The testers' 45 scripts of faults, disks, years and hostile peers held too. The six of peers needed the new field `parts` of a quorum in their stand-in.
+The testers' 40 scripts of faults, disks, years and hostile peers held too. The six of peers needed the new field `parts` of a quorum in their stand-in.
 
 ## The regression
 
