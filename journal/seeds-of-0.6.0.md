@@ -6,11 +6,11 @@ The aim was 10,000 fresh seeds after the last change to consensus or execution, 
 
 | Code | Run | Passed | Of those, with convoys | Failed |
 |---|--:|--:|--:|--:|
-| 8d17e361 | 831 | 831 | 681 | 0 |
+| 8d17e361 | 7,659 | 7,656 | 6,341 | 3 |
 
 The sweep is of 10,100 seeds, and had come that far when this was written.
 
-**Seed 5910974910924975 failed for a gap in a judge.** A Byzantine validator had one `move --all` replayed in about 60 solo blocks. The quota charges each batch its declared work, as in 0.5.0, and the judge's estimate of the charge left that out. Replays aren't essential, so they can't use up what is kept for bringing units home. The estimate now adds that work, which raises its bound by as much, and the seed passes. A model that didn't write that change has reviewed it. The sweep's build has the old judge.
+**Seeds 5910974910924975 and 400005862 failed for a gap in a judge.** In the first, a Byzantine validator had one `move --all` replayed in about 60 solo blocks. The quota charges each batch its declared work, as in 0.5.0, and the judge's estimate of the charge left that out. Replays aren't essential, so they can't use up what is kept for bringing units home. The estimate now adds that work, which raises its bound by as much, and both seeds pass. A model that didn't write that change has reviewed it. The sweep's build has the old judge.
 
 **Seed 844426403878829 still fails, and lost nothing.** The judge of disks found height 0 of 35 on a validator that had been wiped, had begun a new log after a handover, and was then damaged. The simulator withholds the archive of handovers from such a process, as in [an earlier case](bugs/disk-judge-withholds-the-archive.md). With that archive, which a node always starts from, the same disk gives height 35. Why the running replica had come by the handover without it, and didn't log it, isn't traced, so this is a [known issue](../docs/known-issues.md#waste).
 
