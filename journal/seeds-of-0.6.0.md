@@ -6,7 +6,7 @@ The aim was 10,000 fresh seeds after the last change to consensus or execution, 
 
 | Code | Run | Passed | Of those, with convoys | Failed |
 |---|--:|--:|--:|--:|
-| 8d17e361 | 7,659 | 7,656 | 6,341 | 3 |
+| 8d17e361 | 10,100 | 10,095 | 8,356 | 5 |
 
 The sweep is of 10,100 seeds, and had come that far when this was written.
 
