@@ -263,7 +263,9 @@ impl World {
             let shared = |unit: &&Unit| unit.0 == ledger && original.is_some_and(|old| old.units.contains(unit));
             let both = BTreeSet::from_iter(units_of(leaf, ledger).into_iter().chain(kept.units.iter().copied()));
             let added = if book.hold_ms.is_some() { wanted - both.iter().filter(shared).count() } else { wanted };
-            let least = if added > given_back.len() { surely.len() + added } else { 0 };
+            let is_kept_retired = |unit: &&Unit| book.hold_ms.is_none() && unit.0 == ledger && !counts(unit);
+            let retired = kept.units.iter().filter(is_kept_retired).count();
+            let least = if added > given_back.len() { surely.len() + added - retired } else { 0 };
             bounds.extend((added > surely_given_back.len()).then_some((ledger, (least, perhaps.len() + added))));
         }
         bounds
