@@ -8,11 +8,16 @@ The aim was 10,000 fresh seeds after the last change to consensus or execution, 
 |---|--:|--:|--:|--:|
 | 8d17e361 | 10,100 | 10,095 | 8,356 | 5 |
 
-The sweep is of 10,100 seeds, and had come that far when this was written.
+Three of the five failed for a judge, and pass with its mend. Two still fail.
 
 **Seeds 5910974910924975 and 400005862 failed for a gap in a judge.** In the first, a Byzantine validator had one `move --all` replayed in about 60 solo blocks. The quota charges each batch its declared work, as in 0.5.0, and the judge's estimate of the charge left that out. Replays aren't essential, so they can't use up what is kept for bringing units home. The estimate now adds that work, which raises its bound by as much, and both seeds pass. A model that didn't write that change has reviewed it. The sweep's build has the old judge.
 
 **Seed 844426403878829 still fails, and lost nothing.** The judge of disks found height 0 of 35 on a validator that had been wiped, had begun a new log after a handover, and was then damaged. The simulator withholds the archive of handovers from such a process, as in [an earlier case](bugs/disk-judge-withholds-the-archive.md). With that archive, which a node always starts from, the same disk gives height 35. Why the running replica had come by the handover without it, and didn't log it, isn't traced, so this is a [known issue](../docs/known-issues.md#waste).
+
+**Seed 3377704415504186 failed for a gap in the judge of `max_units`.** A replacement kept a unit of a pool that had been retired, and added one. The manual says that such a unit stops counting, and the judge counted it among the least that the account holds. It now leaves that out, and the seed passes.
+
+**Seed 1125900843721308 still fails.** An aggregator sent the sum of a validator set that, by the judge's register, none of that convoy's leaves has. The first guess was that it had only sent that to itself, and excusing that moved the failure to the next peer, so it was undone.
+That run has one shared partition, both ledgers had changed their validators, and the peer is a member of that set. So it showed no partition to an outsider. The cause isn't traced, and it is a [known issue](../docs/known-issues.md#privacy).
 
 Each seed is a number from 400,000,000 on, plus the [ranges and bits](../crates/sim/README.md#a-run) that this number draws. Of a hundred, about 45 open their partitions, 10 have small limits and 10 a ledger that joins. Independently of that, 12 have a ledger that leaves, 25 quorums with parts, 20 changes of suppliers, 20 counts and 5 six ledgers.
 
