@@ -16,8 +16,9 @@ Three of the five failed for a judge, and pass with its mend. Two still fail.
 
 **Seed 3377704415504186 failed for a gap in the judge of `max_units`.** A replacement kept a unit of a pool that had been retired, and added one. The manual says that such a unit stops counting, and the judge counted it among the least that the account holds. It now leaves that out, and the seed passes.
 
-**Seed 1125900843721308 still fails.** An aggregator sent the sum of a validator set that, by the judge's register, none of that convoy's leaves has. The first guess was that it had only sent that to itself, and excusing that moved the failure to the next peer, so it was undone.
-That run has one shared partition, both ledgers had changed their validators, and the peer is a member of that set. So it showed no partition to an outsider. The cause isn't traced, and it is a [known issue](../docs/known-issues.md#privacy).
+**Seed 1125900843721308 still fails, and leaked nothing.** The judge of P8 saw an aggregator send the sum of a validator set that none of that convoy's leaves has. The first guess was that it had only sent that to itself. Excusing that moved the failure to the next peer, so it was undone.
+The trace shows that the captain gave one number to two convoys, 35 s apart and with a restart between them. Numbers come from its clock, which must have gone back. The judge's register still had the first convoy's leaf, and the sum was right for the second.
+The register should forget a number that is used again. That isn't written, so this is a [known issue](../docs/known-issues.md#clocks).
 
 Each seed is a number from 400,000,000 on, plus the [ranges and bits](../crates/sim/README.md#a-run) that this number draws. Of a hundred, about 45 open their partitions, 10 have small limits and 10 a ledger that joins. Independently of that, 12 have a ledger that leaves, 25 quorums with parts, 20 changes of suppliers, 20 counts and 5 six ledgers.
 
